@@ -8,11 +8,9 @@ from typing import Annotated
 import typer
 
 from checks.promises import clients, figures
-from checks.promises.evidence import RECALL, WORKERS, Evidence, read_evidence
+from checks.promises.evidence import RECALL, WORKERS, read_job
 from checks.promises.mirror import Mirror
-from checks.promises.returns import truants_of
 from checks.promises.rules import RULES
-from turncoat.spec import load_spec
 
 BREACHES_SHOWN = 10
 
@@ -48,7 +46,7 @@ def check(record: Record, spec: SpecFile, sets: Sets = None) -> None:
     """Hold the record against each promise. Exits 1 on any breach."""
     if not (record / RECALL).exists():
         raise typer.BadParameter(f"{record} has no {RECALL}. Run `recall` first.")
-    evidence, broken = _read(record, spec, sets), False
+    evidence, broken = read_job(record, spec, sets or []), False
     print(*figures.describe(evidence), sep="\n")
     print("Steps to verify:", ",".join(map(str, figures.steps_to_verify(evidence))))
     for promise, rule in RULES.items():
@@ -58,18 +56,6 @@ def check(record: Record, spec: SpecFile, sets: Sets = None) -> None:
         for breach in breaches[:BREACHES_SHOWN]:
             print(f"  {breach}")
     raise typer.Exit(broken)
-
-
-def _read(record: Path, spec_file: Path, sets: list[str] | None) -> Evidence:
-    from turncoat.lab.roster import Roster  # slow to import, and the mirror must start at once
-
-    spec = load_spec(spec_file, sets or ())
-    roster = Roster(spec, spec_file.parent)
-    evidence = read_evidence(
-        record, spec.workers, set(roster.attackers), spec.exchange.late == "wait", spec.worker.participation
-    )
-    evidence.truants = truants_of(roster)
-    return evidence
 
 
 def _until_signalled() -> threading.Event:

@@ -28,6 +28,8 @@ REREAD_STEPS = 50
 SMALL_SPEC = {"workers": 4, "steps": 2, "model": {"hidden": [8]}}
 FAILURES = (OSError, HTTPException)
 
+Histories = dict[str, list[float]]  # the times of each job's commits
+
 
 @cache
 def _trusting(authority: str) -> ssl.SSLContext:
@@ -41,16 +43,19 @@ class Node:
         self._cluster, self._machine = load_cluster(cluster_file), machine
         self._token = admin_token(self._cluster)
 
-    def ask(self, path: str, body: object = None, timeout_s: float = TIMEOUT_S) -> Any:
+    def send(self, method: str, path: str, body: object, timeout_s: float, token: str | None = None) -> bytes:
         request = urllib.request.Request(
-            f"{url_of(self._cluster.reread(), self._machine)}/api/{path}",
+            url_of(self._cluster.reread(), self._machine) + path,
             msgspec.json.encode(body) if body else None,
-            {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"},
-            method="PUT" if body else "GET",
+            {"Authorization": f"Bearer {token or self._token}", "Content-Type": "application/json"},
+            method=method,
         )
         tls = _trusting((self._cluster.keys_folder / BROWSERS_CA_NAME).read_text())
         with urllib.request.urlopen(request, timeout=timeout_s, context=tls) as answer:
-            return msgspec.json.decode(answer.read())
+            return bytes(answer.read())
+
+    def ask(self, path: str, body: object = None, timeout_s: float = TIMEOUT_S) -> Any:
+        return msgspec.json.decode(self.send("PUT" if body else "GET", f"/api/{path}", body, timeout_s))
 
     def steps(self, job: str, after: int) -> Answer:
         asked = time.time()
@@ -61,7 +66,8 @@ class Node:
         except FAILURES as error:
             return Answer(asked, time.time(), "silent", str(error))
         steps = msgspec.convert(update["steps"], list[Step])
-        return Answer(asked, time.time(), update["job"]["state"], update["job"]["reason"], steps)
+        view = update["job"]
+        return Answer(asked, time.time(), view["state"], view["reason"], steps, machines=view["machines"])
 
     def convicted(self, job: str, timeout_s: float = TIMEOUT_S) -> list[Convicted]:
         return msgspec.convert(self.ask(f"jobs/{job}/view", None, timeout_s)["convicted"], list[Convicted])
@@ -122,15 +128,16 @@ def _history(node: Node, job: str, until: float) -> tuple[list[Step], dict[str, 
             return steps, update["job"]
 
 
-def recall(node: Node, job: str, record: Path) -> None:
-    """Reads the whole history, at least as far as it went when this began."""
-    asked = time.time()
+def recall(node: Node, job: str, record: Path, known: Histories | None = None) -> None:
+    """Reads the whole history, at least as far as it went when this began. `known` keeps other jobs'."""
+    asked, known = time.time(), {} if known is None else known
     steps, view = _history(node, job, asked)
     jobs = msgspec.convert(node.ask("jobs")["jobs"], list[Receipt])
     for index, other in enumerate(jobs):
         if other.owner != view["owner"] and other.started and (other.ended or asked) > view["submitted"]:
-            commits = [step.time for step in _history(node, other.id, asked)[0]]
-            jobs[index] = msgspec.structs.replace(other, commits=commits)
+            if other.id not in known:
+                known[other.id] = [step.time for step in _history(node, other.id, asked)[0]]
+            jobs[index] = msgspec.structs.replace(other, commits=known[other.id])
     outcome = f"{view['state']}: {view['reason']}" if view["ended"] else ""
     times = view["started"], view["ended"] if view["state"] == "cancelled" else None
     found = Recall(asked, steps, jobs, node.convicted(job, SLOW_TIMEOUT_S), outcome, view["owner"], *times)

@@ -31,8 +31,9 @@ INTO_MARK_S = (0.5, 2.5)
 STEADY_GAP_S, STEADY_LENGTH_S = (50.0, 70.0), (3.0, 12.0)
 MACHINE_EVERY = 10  # faults of the steady schedule
 
-Ongoing = Iterator[tuple[str, bool]]  # yields once: what happened, and whether that is disabling
-Kind = Callable[[], AbstractContextManager[tuple[str, bool]]]
+Blow = tuple[str, bool, list[int]]  # what happened, whether it disables the keepers, and the machines lost
+Ongoing = Iterator[Blow]  # yields once
+Kind = Callable[[], AbstractContextManager[Blow]]
 
 
 class Dealer:
@@ -102,10 +103,11 @@ class Dealer:
 
     def _deal(self, kind: Kind, length_s: float, pauses_worker: bool = False) -> None:
         self._look()
+        blow = kind()  # which may first ask the keepers, and strikes only when it is entered
         start, during = time.time(), f"step {self._step + 1}, led by {self._leader}"
-        with kind() as (text, disabling):
+        with blow as (text, disabling, lost):
             time.sleep(length_s)
-        fault = Fault(start, time.time(), f"{text} ({during})", disabling, pauses_worker)
+        fault = Fault(start, time.time(), f"{text} ({during})", disabling, pauses_worker, lost)
         append_line(self._record / FAULTS, msgspec.json.encode(fault))
 
     def _keeper(self) -> int:
@@ -124,19 +126,19 @@ class Dealer:
     def _pause(self, choose: Callable[[], int]) -> Ongoing:
         processes = self._machines.processes(index := choose())
         send_signal(processes, signal.SIGSTOP)
-        yield f"machine {index} is paused", False
+        yield f"machine {index} is paused", False, [index]
         send_signal(processes, signal.SIGCONT)
 
     @contextmanager
     def _power_loss(self, choose: Callable[[], int]) -> Ongoing:
         self._machines.kill([index := choose()])
-        yield f"machine {index} is killed", False
+        yield f"machine {index} is killed", False, [index]
         self._machines.start(index)
 
     @contextmanager
     def _lose_everything(self) -> Ongoing:
         self._machines.kill(range(self._machines.count))
-        yield "all machines are killed", True
+        yield "all machines are killed", True, list(range(self._machines.count))
         for index in range(self._machines.count):
             self._machines.start(index)
 
@@ -146,14 +148,18 @@ class Dealer:
         self._machines.kill([index := choose()])
         disk = self._machines.disk(index)
         spare, removed = disk.with_suffix(".spare"), disk.with_suffix(".removed")
-        yield f"machine {index} is killed and gets an {'old' if spare.exists() else 'empty'} disk", False
+        yield (
+            f"machine {index} is killed and gets an {'old' if spare.exists() else 'empty'} disk",
+            False,
+            [index],
+        )
         shutil.move(disk, removed)
         if spare.exists():
             shutil.move(spare, disk)
         shutil.move(removed, spare)
         self._machines.start(index)
 
-    def _replace_keepers_disk(self) -> AbstractContextManager[tuple[str, bool]]:
+    def _replace_keepers_disk(self) -> AbstractContextManager[Blow]:
         """Always the same keeper's, so that it gets an old one too. Only killed unless all are ready."""
         asked = subprocess.run([*TURNCOAT, "keepers", self._machines.cluster_file], check=False)
         return (self._power_loss if asked.returncode else self._replace_disk)(lambda: self._swapped_keeper)
@@ -167,7 +173,7 @@ class Dealer:
         text, pairs = self._victims.choice(list(ways.items()))
         self._machines.route(pairs, dropped=True)
         quorum = 2 * sum(index < KEEPERS for index in rest) > KEEPERS
-        yield f"machines {sorted(side)} {text}", not (quorum and 3 * len(rest) > 2 * self._machines.count)
+        yield f"machines {sorted(side)} {text}", not quorum, sorted(side if quorum else rest)
         self._machines.route(pairs, dropped=False)
 
     @contextmanager
@@ -175,7 +181,7 @@ class Dealer:
         listed = {entry.pid for entry in self._machines.listed(self._leader) if entry.role == "host"}
         hosts = [process for process in self._machines.processes(self._leader) if process.pid in listed]
         send_signal(hosts, signal.SIGKILL)
-        yield f"{len(hosts)} hosts of the leading machine are killed", False
+        yield f"{len(hosts)} hosts of the leading machine are killed", False, [self._leader]
 
     @contextmanager
     def _strike_worker(self, number: signal.Signals) -> Ongoing:
@@ -186,5 +192,9 @@ class Dealer:
             process for process in self._machines.processes(index) if entry and process.pid == entry.pid
         ]
         send_signal(found, number)
-        yield f"worker {entry.worker} gets {number.name}" if entry and found else "no worker was found", False
+        yield (
+            f"worker {entry.worker} gets {number.name}" if entry and found else "no worker was found",
+            False,
+            [],
+        )
         send_signal(found, signal.SIGCONT)

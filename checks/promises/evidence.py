@@ -4,17 +4,21 @@ Times are Unix seconds, so the machines' clocks must agree to well under a secon
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from turncoat.protocol.timing import Timing
+from turncoat.spec import load_spec
 from turncoat.system.files import salvage_lines
 from turncoat.worker.adoptions import REJOINS_FILE, Adoption, Rejoin, read_adoptions
+
+if TYPE_CHECKING:
+    from turncoat.lab.roster import Roster
 
 T = TypeVar("T")
 
@@ -45,6 +49,7 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     reason: str = ""
     steps: list[Step] = []
     convicted: list[Convicted] = []
+    machines: list[int] = []  # the job's
 
 
 class Receipt(Struct, frozen=True):
@@ -79,6 +84,7 @@ class Fault(Struct, frozen=True):
     text: str
     disabling: bool = False  # it leaves no majority of keepers together with over two thirds of the workers
     pauses_worker: bool = False  # while its host runs on, so that it is not started elsewhere
+    machines: list[int] = []  # those that are lost to the majority of keepers, if the dealer says
 
 
 class Measured(Struct, frozen=True):
@@ -124,6 +130,25 @@ class Evidence:
         """The workers who are asked in each step, before any top-up."""
         return math.floor(self.participation * self.workers + 0.5)
 
+    def placements(self) -> list[tuple[float, frozenset[int]]]:
+        """Each set of machines that the job has had, with the last time that it was seen without it."""
+        found: list[tuple[float, frozenset[int]]] = []
+        confirmed = told = -math.inf
+        answers = (answer for answers in self.answers.values() for answer in answers if answer.machines)
+        for answer in sorted(answers, key=lambda answer: answer.asked):
+            if found and found[-1][1] == set(answer.machines):
+                confirmed = answer.asked
+            elif answer.asked > told:  # or else it may be the older news
+                found.append((confirmed, frozenset(answer.machines)))
+                confirmed, told = answer.asked, answer.answered
+        return found
+
+    def placed_during(self, fault: Fault) -> list[frozenset[int]]:
+        placements = self.placements()
+        ends = [since for since, _ in placements[1:]] + [math.inf]
+        spans = zip(placements, ends, strict=False)
+        return [machines for (since, machines), end in spans if since <= fault.end and fault.start <= end]
+
     def gaps(self) -> Iterator[tuple[Step, float]]:
         """Each step, with the time at which the next committed or, if one was due, the record ended."""
         steps = self.recall.steps
@@ -152,7 +177,7 @@ def read_evidence(
 ) -> Evidence:
     logs = sorted((folder / WORKERS).rglob("adopted/*.log"))
     rejoins = sorted((folder / WORKERS).rglob(f"adopted/{REJOINS_FILE}"))
-    return Evidence(
+    evidence = Evidence(
         workers,
         attackers,
         msgspec.json.decode((folder / RECALL).read_bytes(), type=Recall),
@@ -167,3 +192,38 @@ def read_evidence(
         participation=participation,
         has_submitted=(folder / RECEIPTS).exists(),
     )
+    evidence.faults = [as_it_strikes(evidence, fault) for fault in evidence.faults]
+    return evidence
+
+
+def read_job(folder: Path, spec_file: Path, sets: Sequence[str] = ()) -> Evidence:
+    from turncoat.lab.roster import Roster  # slow to import, and the mirror must start at once
+
+    spec = load_spec(spec_file, sets)
+    roster = Roster(spec, spec_file.parent)
+    evidence = read_evidence(
+        folder, spec.workers, set(roster.attackers), spec.exchange.late == "wait", spec.worker.participation
+    )
+    evidence.truants = truants_of(roster)
+    return evidence
+
+
+def truants_of(roster: "Roster") -> set[int]:
+    """The attackers who withhold, delay or flood, or send nothing usable. A plug-in's `speak` may, too."""
+    from turncoat.lab.attacks import disruption, solo  # slow to import
+
+    return {
+        worker
+        for each in roster.coalitions
+        if each.attack.withholds()
+        or isinstance(each.attack, disruption.Slow | disruption.Flood | solo.NotFinite)
+        or (each.guard and "speak" in each.guard.traits.own)
+        for worker in each.members
+    }
+
+
+def as_it_strikes(evidence: Evidence, fault: Fault) -> Fault:
+    """A fault also disables a job of which it takes a third of the machines, if those are alike."""
+    if any(3 * len(each.intersection(fault.machines)) >= len(each) for each in evidence.placed_during(fault)):
+        return msgspec.structs.replace(fault, disabling=True)
+    return fault

@@ -9,6 +9,7 @@ from checks.promises.returns import RETURN_S, Absences, Return
 AFTERMATH_S = 10.0  # a fault's return can cost as much as its start
 GAP_TARGET_S = 1.5  # for a fault that is not disabling
 REASON_WIDTH = 100
+OUTSIDE = "outside the job's steps"
 
 
 def gaps_around(evidence: Evidence, fault: Fault) -> list[tuple[Step, float]]:
@@ -64,7 +65,7 @@ def costs(evidence: Evidence) -> Iterator[str]:
     for fault in evidence.faults:
         text = f"{fault.text} for {fault.end - fault.start:.0f} s: "
         if not (gaps := gaps_around(evidence, fault)):
-            yield f"{text}outside the job's steps"
+            yield f"{text}{OUTSIDE}"
             continue
         step, end = max(gaps, key=lambda gap: gap[1] - gap[0].time)
         back = absences.return_after(fault)

@@ -5,6 +5,7 @@ routes between them. Packets are dropped there, so a sender learns nothing, as o
 All nodes stay in this session, because the kernel shares processors between sessions first.
 """
 
+import math
 import os
 import signal
 import subprocess
@@ -113,8 +114,8 @@ class Machines:
     def _enclosure(self, index: int) -> list[str]:
         if not self._link_mbit_s:
             return []
-        share = max(1, len(self._cores) // self.count)
-        cores = ",".join(str(self._cores[(index * share + k) % len(self._cores)]) for k in range(share))
+        share = len(self._cores) / self.count  # neighbours share a core if that is not whole
+        cores = ",".join(map(str, self._cores[math.floor(index * share) : math.ceil((index + 1) * share)]))
         setup = (
             "until ip link set eth up 2>/dev/null; do sleep 0.05; done; ip link set lo up; "
             f"ip address add {address(index)}/24 dev eth; ip route add default via 10.9.{index}.1; "

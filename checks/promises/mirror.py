@@ -39,9 +39,11 @@ class _Copy:
 
 
 class Mirror:
-    def __init__(self, folder: Path, into: Path, job: str) -> None:
-        adopted = f"runs/{job}-*/adopted"  # a rejoin is written before its adoption, and so read after it
-        self._patterns = ("*.log", f"runs/{job}-*/*.log", f"{adopted}/*.log", f"{adopted}/{REJOINS_FILE}")
+    def __init__(self, folder: Path, into: Path, job: str, with_keepers: bool = True) -> None:
+        # A job that leaves a machine has its logs moved. A rejoin is written before its adoption.
+        places = (f"runs/{job}-*", f"logs/{job}-*", f"logs/{job}-*/stay-*")
+        names = ("*.log", "adopted/*.log", f"adopted/{REJOINS_FILE}")
+        self._patterns = ["*.log"] * with_keepers + [f"{place}/{name}" for place in places for name in names]
         self._folder, self._into = folder, into
         self._copies: dict[Path, _Copy] = {}
 

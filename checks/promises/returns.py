@@ -2,18 +2,21 @@
 
 A commit with every input does not show it, because the workers of a machine that stays away restart on
 the others. Nor does an adoption at home, because a host that is catching up adopts steps too. So a worker
-is away from a step if its input was left out, or if another machine than its first has a log of it then.
+is away from a step if its input was left out, or if another machine than its home has a log of it then.
+
+A worker's home is its first machine. When the job's machines change, it becomes the one where the worker ran
+most while just those machines ran workers. The old home counts too, until the worker has reached the new.
 """
 
+from bisect import bisect
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import PurePath
-from typing import TYPE_CHECKING
+from typing import NamedTuple
 
 from checks.promises.evidence import Evidence, Fault, Step
-
-if TYPE_CHECKING:
-    from turncoat.lab.roster import Roster
 
 RETURN_S = 10.0  # from a fault's end until its workers are back
 MIRRORED_PARTS = 5  # TIME/runs/RUN/adopted/WORKER.log
@@ -31,18 +34,10 @@ class Return:
     may_have_moved: bool = False  # the inputs came back, and the record cannot say from where
 
 
-def truants_of(roster: "Roster") -> set[int]:
-    """The attackers who withhold, delay or flood, or send nothing usable. A plug-in's `speak` may, too."""
-    from turncoat.lab.attacks import disruption, solo  # slow to import
-
-    return {
-        worker
-        for each in roster.coalitions
-        if each.attack.withholds()
-        or isinstance(each.attack, disruption.Slow | disruption.Flood | solo.NotFinite)
-        or (each.guard and "speak" in each.guard.traits.own)
-        for worker in each.members
-    }
+class _Period(NamedTuple):
+    first: int  # step
+    whole: set[int]  # the steps in which all of the job's machines ran workers, and no other did
+    added: set[str]  # machines
 
 
 def machine_of(name: str) -> str | None:
@@ -50,21 +45,55 @@ def machine_of(name: str) -> str | None:
     return next(iter(PurePath(name).parts[1:-MIRRORED_PARTS]), None)
 
 
+def _whereabouts(evidence: Evidence) -> dict[int, dict[str, set[int]]]:
+    """For each worker, the steps that each machine has a log of. Its first machine comes first."""
+    copies = [(log, name) for name, log in evidence.adoptions.items() if log]
+    found: dict[int, dict[str, set[int]]] = defaultdict(lambda: defaultdict(set))
+    for log, name in sorted(copies, key=lambda copy: copy[0][0].step):
+        if machine := machine_of(name):  # a worker adopts a step with a request for the next
+            found[int(PurePath(name).stem)][machine].update(adoption.step + 1 for adoption in log)
+    return found
+
+
+def _periods(evidence: Evidence, ran: dict[int, dict[str, set[int]]]) -> Iterator[_Period]:
+    """One for each change of the job's machines."""
+    hosts: dict[int, set[str]] = defaultdict(set)
+    for machine, steps in (each for own in ran.values() for each in own.items()):
+        for step in steps:
+            hosts[step].add(machine)
+    placements, times = evidence.placements(), [step.time for step in evidence.recall.steps]
+    firsts = [bisect(times, since) + 1 for since, _ in placements[1:]] + [len(times) + 1]
+    for ((_, before), (_, after)), (first, end) in zip(pairwise(placements), pairwise(firsts), strict=False):
+        listed = set(map(str, after))
+        whole = {step for step in range(first, end) if hosts[step] == listed}
+        yield _Period(first, whole, set(map(str, after - before)))
+
+
+def _homes(own: dict[str, set[int]], periods: list[_Period]) -> list[tuple[int, set[str]]]:
+    """From which step on which machines count as this worker's home."""
+    homes = [(0, {next(iter(own))})]
+    for first, whole, added in periods:
+        before = homes[-1][1]
+        home = max(own, key=lambda machine: len(own[machine] & whole))
+        if arrived := min(own[home] & whole, default=None):
+            homes += [(first, before | {home}), (arrived + 1, {home})]
+        else:
+            homes.append((first, before | added))
+    return homes
+
+
 def moved_workers(evidence: Evidence) -> dict[int, set[int]]:
     """By step, the workers that are known to have run away from home."""
-    copies = [(name, log) for name, log in evidence.adoptions.items() if log and machine_of(name)]
-    homes: dict[int, str | None] = {}
-    latest: dict[int, tuple[int, bool]] = {}  # each worker's last adoption, and whether it was elsewhere
-    moved = defaultdict(set)
-    for name, log in sorted(copies, key=lambda copy: copy[1][0].step):
-        worker, machine = int(PurePath(name).stem), machine_of(name)
-        is_elsewhere = homes.setdefault(worker, machine) != machine
-        latest[worker] = max(latest.get(worker, (0, False)), (log[-1].step, is_elsewhere))
-        for adoption in log if is_elsewhere else ():
-            moved[adoption.step + 1].add(worker)  # a worker adopts a step with a request for the next
-    for worker, (last, is_elsewhere) in latest.items():
-        for step in evidence.recall.steps[last:] if is_elsewhere else ():  # the history outlasts the copies
-            moved[step.step].add(worker)
+    ran, moved = _whereabouts(evidence), defaultdict(set)
+    periods = list(_periods(evidence, ran))
+    for worker, own in ran.items():
+        homes = _homes(own, periods)
+        firsts, last = [first for first, _ in homes], max(map(max, own.values()))
+        for machine, steps in own.items():
+            unlogged = range(last, len(evidence.recall.steps) + 1)  # the history outlasts the copies
+            for step in steps.union(unlogged if last in steps else ()):
+                if machine not in homes[bisect(firsts, step) - 1][1]:
+                    moved[step].add(worker)
     return moved
 
 

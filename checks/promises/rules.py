@@ -8,9 +8,9 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
 
-from checks.promises.evidence import Answer, Evidence
+from checks.promises.evidence import Answer, Evidence, Fault
 from checks.promises.pauses import pause_after
-from checks.promises.returns import RETURN_S, Absences, machine_of
+from checks.promises.returns import RETURN_S, UNNAMED, Absences, machine_of
 from turncoat.worker.adoptions import Rejoin
 
 PROGRESS_S = 10.0  # the longest wait for a commit while enough machines are there
@@ -166,6 +166,7 @@ def live(evidence: Evidence) -> Iterator[str]:
             if first.time > _due(evidence, started, [started]):
                 yield f"the first step came {first.time - started:.1f} s after the job had started"
     yield from _late_returns(evidence)
+    yield from _long_absences(evidence)
 
 
 def _due(evidence: Evidence, since: float, signs: list[float]) -> float:
@@ -192,10 +193,32 @@ def _late_returns(evidence: Evidence) -> Iterator[str]:
     for fault in evidence.faults:
         due = fault.end + RETURN_S
         is_alone = not any(other.start < due and other.end > fault.end for other in evidence.faults)
-        if is_alone and not fault.disabling:
+        if is_alone and not fault.disabling and _meets_the_steps(evidence, fault):
             back = absences.return_after(fault)
             if back.after_s > RETURN_S and (back.seen or is_lacking):
                 yield f"workers were still away {back.after_s:.1f} s after this had ended: {fault.text}"
+
+
+def _meets_the_steps(evidence: Evidence, fault: Fault) -> bool:
+    """A shared cluster's faults also come before a job, and strike machines that it is not on."""
+    placed = evidence.placed_during(fault)
+    is_elsewhere = fault.machines and placed and all(each.isdisjoint(fault.machines) for each in placed)
+    return not is_elsewhere and any(first.time < fault.end for first in evidence.recall.steps[:1])
+
+
+def _long_absences(evidence: Evidence) -> Iterator[str]:
+    """Workers who are left out for as long as a return may take, with no fault to return from."""
+    absences, since, told = Absences(evidence), dict[int, float](), set[int]()
+    for step in evidence.recall.steps:
+        since = {worker: since.get(worker, step.time) for worker in absences.left_out(step) - {UNNAMED}}
+        told &= since.keys()
+        late = {worker for worker, time in since.items() if step.time - time > RETURN_S} - told
+        if late and not any(
+            fault.start < step.time < fault.end + (RESUME_S if fault.disabling else RETURN_S)
+            for fault in evidence.faults
+        ):
+            told |= late
+            yield f"{len(late)} workers were left out for over {RETURN_S:g} s, up to step {step.step}"
 
 
 def _hides_a_stall(evidence: Evidence, answer: Answer) -> bool:

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from checks.promises.evidence import Evidence, Fault, Measured, Recall, Step
+from checks.promises.evidence import Answer, Evidence, Fault, Measured, Recall, Step, as_it_strikes
 from checks.promises.figures import describe
+from checks.promises.rules import live
 from turncoat.worker.adoptions import Adoption
 
 WORKERS, STEPS = 4, 200
@@ -137,3 +138,62 @@ def test_a_fault_keeps_what_it_cost_before_a_disabling_one_began():
     faults = [CUT, Fault(20.5, 23.5, "power", disabling=True)]
     assert "longest gap 3.50 s" in said(record(faults, {}, [*range(1, 18), *range(24, 40)]))
     assert "longest gap 14.00 s" in said(record(faults, {}, [*range(1, 11), *range(24, 40)]))
+
+
+def resized(stays, faults, left_out):
+    """The job borrows machine 4 at 20 s, and returns it at 120 s. `stays` are worker 3's."""
+    evidence = record(faults, left_out)
+    evidence.away_s, evidence.adoptions = 5.0, {}
+    ends = [first for first, _ in stays[1:]] + [STEPS]
+    runs = [(3, machine, range(first, end)) for (first, machine), end in zip(stays, ends, strict=True)]
+    for copy, (worker, machine, steps) in enumerate([*runs, *((k, k, range(STEPS)) for k in range(3))]):
+        name = f"workers/{machine}/{copy}/runs/1-ab/adopted/{worker}.log"
+        evidence.adoptions[name] = [Adoption(step, b"", b"", step == steps[0]) for step in steps]
+    evidence.adoptions["workers/3/9/runs/1-ab/adopted/4.log"] = [
+        Adoption(step, b"", b"", not step) for step in range(STEPS)
+    ]
+    evidence.answers["client"] = [
+        Answer(at, at + 0.1, "running", machines=list(range(4 + (20 < at <= 120)))) for at in range(STEPS)
+    ]
+    return evidence
+
+
+@pytest.mark.parametrize("back_s", [3, 14])
+@pytest.mark.parametrize("stand_in", [0, 3], ids=["on another machine", "on its old one"])
+def test_a_worker_that_has_moved_to_a_borrowed_machine_is_at_home_there(stand_in, back_s):
+    stays = [(0, 3), (30, 4), (55, stand_in), (60 + back_s, 4), (130, 3)]
+    evidence = resized(stays, [Fault(50.5, 60.5, "cut")], {3: range(51, 56)})
+    assert said(evidence).endswith(f"; back {back_s + 0.5} s after its end")
+    assert any(live(evidence)) == (back_s > 10)
+
+
+@pytest.mark.parametrize("back_s", [3, 14])
+def test_it_is_at_home_on_its_old_machine_once_the_borrowed_one_is_given_back(back_s):
+    stays = [(0, 3), (30, 4), (130, 3), (155, 0), (160 + back_s, 3)]
+    evidence = resized(stays, [Fault(150.5, 160.5, "cut")], {3: range(151, 156)})
+    assert said(evidence).endswith(f"; back {back_s + 0.5} s after its end")
+    assert any(live(evidence)) == (back_s > 10)
+
+
+def test_a_planned_move_during_another_machines_fault_is_no_absence():
+    evidence = resized([(0, 3), (30, 4), (130, 3)], [Fault(27.5, 29.5, "cut")], {1: range(28, 32)})
+    evidence.away_s = 60.0
+    assert said(evidence).endswith("; back 2.5 s after its end") and not any(live(evidence))
+
+
+def test_a_machine_that_the_job_keeps_and_that_never_returns_is_not_replaced_by_a_change():
+    evidence = resized([(0, 3), (30, 4), (55, 0)], [Fault(50.5, 60.5, "cut")], {3: range(51, 56)})
+    assert "still away 59.5 s" in said(evidence) or "back 60.5 s" in said(evidence)
+
+
+@pytest.mark.parametrize(("at", "disabling"), [(50, False), (150, True)])
+def test_what_disables_a_job_follows_its_width(at, disabling):
+    evidence = resized([(0, 3)], [], {})
+    assert as_it_strikes(evidence, Fault(at, at + 5, "cut", machines=[0, 1])).disabling
+    evidence.answers["client"][121:] = [Answer(121, 122, "running", machines=[0, 1, 2])]
+    assert as_it_strikes(evidence, Fault(at, at + 5, "cut", machines=[0])).disabling == disabling
+
+
+@pytest.mark.parametrize(("steps", "is_broken"), [(range(50, 60), False), (range(50, 63), True)])
+def test_without_a_fault_no_worker_is_left_out_for_long(steps, is_broken):
+    assert any(live(record([], {3: steps}))) == is_broken

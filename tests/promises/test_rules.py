@@ -13,9 +13,9 @@ from checks.promises.evidence import (
     Receipt,
     Sample,
     Step,
+    truants_of,
 )
 from checks.promises.figures import drift, steps_to_verify
-from checks.promises.returns import truants_of
 from checks.promises.rules import RULES
 from turncoat.lab.roster import Roster
 from turncoat.spec import spec_from_dict

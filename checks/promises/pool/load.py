@@ -1,0 +1,166 @@
+"""The course of the check, from the first node's start to the last fetch."""
+
+import hashlib
+import itertools
+import os
+import random
+import statistics
+import threading
+import time
+from collections import defaultdict
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from checks.promises import clients
+from checks.promises.machines import Machines
+from checks.promises.pool import jobs
+from checks.promises.pool.desk import PATIENCE_S, Desk
+from checks.promises.pool.faults import READY_TRIES, PoolDealer, keepers_are_ready
+from checks.promises.pool.record import ADMIN, AFTERMATH, BUSY, Aftermath
+from turncoat.ledger.client import Ledger
+from turncoat.ledger.cluster import load_cluster
+
+MACHINES, AT_FIRST = 6, 3
+RESEARCHERS = ["dan", "eve", "fay"]  # who have the small jobs
+WIDE_OWNER, MAIN_OWNER, OWN_OWNER = "ann", "bob", "cat"
+QUIET_FAULTS = 2  # that the wide job meets before others want its machines
+THINK_S, MEDDLE_S = (15.0, 45.0), (1.0, 8.0)
+CANCELLED_SHARE, FETCHED_SHARE, DELETED_SHARE = 0.15, 0.25, 0.2
+MAIN_LIMIT_S, ENDING_S = 1800.0, 180.0
+TRACEBACK, SHOWN_BYTES = b"Traceback (most recent call last)", 3000
+
+
+class Load:
+    def __init__(self, machines: Machines, record: Path, seed: int) -> None:
+        self._machines, self._seed, self._desk = machines, seed, Desk(machines, record)
+        self._calm, self._gathered = threading.Event(), set[str]()
+
+    def run(self, main_steps: int) -> None:
+        desk = self._desk
+        try:
+            wide = self._start_narrow_and_widen()
+            users = []
+            with closing(self._ledger(wide)) as ledger:
+                dealer = PoolDealer(self._machines, ledger, desk.record, self._seed, lambda: desk.views[wide])
+                for count in dealer.deal(dealer.short_deck()):
+                    if count == QUIET_FAULTS:
+                        users += [desk.meanwhile(self._research, name) for name in RESEARCHERS]
+                        users.append(desk.meanwhile(self._try_defenses))
+            desk.insist(WIDE_OWNER, "POST", f"/api/jobs/{wide}/cancel")
+            main = self._begin(MAIN_OWNER, jobs.main_job(main_steps), jobs.MAIN_MACHINES)
+            deadline = time.time() + MAIN_LIMIT_S
+            with closing(self._ledger(main)) as ledger:
+                dealer = PoolDealer(self._machines, ledger, desk.record, self._seed, lambda: desk.views[main])
+                for _ in dealer.deal(
+                    dealer.full_deck(), lambda: not desk.has_ended(main) and time.time() < deadline
+                ):
+                    say(f"the main job is at step {desk.views[main]['step']}")
+            self._calm.set()
+            for user in users:
+                user.result()
+            desk.wait(lambda: all(map(desk.has_ended, list(desk.views))), ENDING_S)
+            say("gathering")
+            histories: clients.Histories = {}
+            for job in desk.views.keys() - self._gathered:
+                desk.gather(job, histories)
+            (desk.record / AFTERMATH).write_bytes(msgspec.json.encode(aftermath_of(self._machines)))
+        finally:
+            self._calm.set()
+            desk.close()
+
+    def _start_narrow_and_widen(self) -> str:
+        """The first job is submitted while three machines are removed, and then gets to borrow them."""
+        desk, late = self._desk, range(AT_FIRST, MACHINES)
+        for index in range(AT_FIRST):
+            self._machines.start(index)
+        desk.admit([WIDE_OWNER, MAIN_OWNER, OWN_OWNER, *RESEARCHERS])
+        for index in late:
+            desk.admin.remove_machine(index)
+        for index in range(AT_FIRST):
+            desk.attend(index)
+        desk.meanwhile(self._measure)
+        wide = self._begin(WIDE_OWNER, jobs.wide_job(len(os.sched_getaffinity(0))), None)
+        for index in late:
+            desk.insist(ADMIN, "DELETE", f"/api/machines/{index}/removal")
+            self._machines.start(index)
+        for index in late:
+            desk.attend(index)
+        desk.wait(lambda: len(desk.views[wide]["machines"]) > AT_FIRST, PATIENCE_S)
+        say(f"the first job has the machines {desk.views[wide]['machines']}")
+        return wide
+
+    def _begin(self, who: str, spec: jobs.Tables, machines: int | None) -> str:
+        desk = self._desk
+        if not (job := desk.submit(who, spec, machines)):
+            raise RuntimeError(f"the job {spec['name']} was refused: see {desk.record}")
+        desk.wait(lambda: desk.views.get(job, {}).get("step") or desk.has_ended(job), ENDING_S)
+        say(f"job {job}, {spec['name']}, is {desk.views[job]['state']} on {desk.views[job]['machines']}")
+        return job
+
+    def _ledger(self, job: str) -> Ledger:
+        return Ledger(load_cluster(self._machines.cluster_file), self._desk.views[job]["run"])
+
+    def _try_defenses(self) -> None:
+        for number in itertools.count():
+            if job := self._desk.submit(OWN_OWNER, jobs.own_job(number), jobs.MAIN_MACHINES):
+                self._await_end(job)
+            if self._calm.wait(THINK_S[0]):
+                return
+
+    def _research(self, who: str) -> None:
+        """Submits one or two small jobs at a time, and cancels, fetches or deletes some."""
+        desk, draw, names = self._desk, random.Random(f"{who} {self._seed}"), itertools.count()
+        while not self._calm.wait(draw.uniform(*THINK_S) - THINK_S[0] * (not next(names))):
+            specs = [jobs.small_job(f"{who}-{next(names)}", draw) for _ in range(draw.choice([1, 1, 2]))]
+            width, whim, deletes = (
+                draw.choice([None, None, 2, 4]),
+                draw.random(),
+                draw.random() < DELETED_SHARE,
+            )
+            pause_s, own = draw.uniform(*MEDDLE_S), [desk.submit(who, spec, width) for spec in specs]
+            if not (job := own[0]):
+                continue
+            time.sleep(pause_s)
+            if whim < CANCELLED_SHARE:
+                desk.insist(who, "POST", f"/api/jobs/{job}/cancel")
+            elif whim < CANCELLED_SHARE + FETCHED_SHARE and desk.views.get(job, {}).get("step"):
+                desk.fetch(job, "early")
+            self._await_end(job)
+            if deletes and desk.has_ended(job) and not self._calm.is_set():
+                desk.gather(job, {})
+                self._gathered.add(job)
+                desk.delete(who, job)
+
+    def _await_end(self, job: str) -> None:
+        self._desk.wait(lambda: self._desk.has_ended(job) or self._calm.is_set(), MAIN_LIMIT_S)
+
+    def _measure(self) -> None:
+        """The share of its cores' time that was used, by anybody, in each second of the faults."""
+        cores = os.sched_getaffinity(0)
+        psutil.cpu_percent(percpu=True)
+        while not self._calm.wait(1.0):
+            shares = psutil.cpu_percent(percpu=True)
+            self._desk.write(BUSY, (time.time(), statistics.fmean(shares[core] for core in cores)))
+
+
+def say(text: str) -> None:
+    print(f"{time.time():.0f}: {text}", flush=True)
+
+
+def aftermath_of(machines: Machines) -> Aftermath:
+    is_ready, disks = keepers_are_ready(machines, 5 * READY_TRIES), machines.folder / "machines"
+    folders = [path for k in range(machines.count) for path in machines.disk(k).glob("*/[0-9]*-*")]
+    commits, tracebacks = defaultdict(list), {}
+    for log in (path / "commits" for path in folders if (path / "commits").exists()):
+        commits[log.parent.name].append(hashlib.sha256(log.read_bytes()).hexdigest())
+    for parent, _, names in os.walk(machines.folder):
+        for log in (Path(parent, name) for name in names if name.endswith(".log") and not name[0].isdigit()):
+            if log.exists() and (at := (text := log.read_bytes()).find(TRACEBACK)) >= 0:
+                shown = text[at : at + SHOWN_BYTES].decode(errors="replace")
+                tracebacks[str(log.relative_to(machines.folder))] = shown
+    return Aftermath(
+        time.time(), is_ready, [str(path.relative_to(disks)) for path in folders], commits, tracebacks
+    )
