@@ -93,9 +93,12 @@ class Machines:
         send_signal(everyone, signal.SIGKILL)
         await_death(everyone)
         for index in victims:
-            self._nodes[index].wait()
-            if self._link_mbit_s:  # the link may have gone with its namespace
-                subprocess.run(["ip", "link", "delete", f"to{index}"], stderr=subprocess.DEVNULL, check=False)
+            self._unplug(index)
+
+    def _unplug(self, index: int) -> None:
+        self._nodes[index].wait()
+        if self._link_mbit_s:  # the link may have gone with its namespace
+            subprocess.run(["ip", "link", "delete", f"to{index}"], stderr=subprocess.DEVNULL, check=False)
 
     def route(self, pairs: Iterable[tuple[int, int]], *, dropped: bool) -> None:
         verb = "add" if dropped else "delete"
@@ -105,8 +108,8 @@ class Machines:
     def stop(self) -> None:
         for node in self._nodes.values():
             node.terminate()
-        for node in self._nodes.values():
-            node.wait()
+        for index in self._nodes:
+            self._unplug(index)
 
     def _cap(self, link: str) -> str:
         return f"tc qdisc add dev {link} root tbf rate {self._link_mbit_s}mbit burst 1mb latency 20ms"

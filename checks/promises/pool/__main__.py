@@ -28,9 +28,10 @@ def describe(pool: Pool) -> Iterator[str]:
     yield f"{len(pool.faults)} faults, jobs {dict(states)}"
     yield f"{steps} steps, {told} announcements, {adoptions} adoptions"
     yield f"Other requests, by status: {dict(Counter(request.status for request in pool.requests))}"
-    if busy := [share for _, share in read_lines(pool.folder / BUSY, tuple[float, float])]:
+    if seconds := read_lines(pool.folder / BUSY, tuple[float, float, float]):
+        _, busy, stolen = zip(*seconds, strict=True)
         yield (
-            f"Cores: {statistics.fmean(busy):.0f}% busy on average, "
+            f"Cores: {statistics.fmean(busy):.0f}% busy with the {statistics.fmean(stolen):.0f}% stolen, "
             f"and over {SATURATED:g}% in {sum(share > SATURATED for share in busy)} of {len(busy)} s"
         )
     for job, evidence in pool.jobs.items():

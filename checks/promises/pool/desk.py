@@ -42,6 +42,7 @@ PATIENCE_S = 120.0
 RETRY_S, LOOK_EVERY_S = 0.5, 2.0
 LINGER_S = 6.0  # for which an ended job is still followed
 THREADS = 1000
+PROOFS = 2  # of each job
 
 
 class Desk:
@@ -71,7 +72,10 @@ class Desk:
             append_line(self.record / name, msgspec.json.encode(line))
 
     def ask(self, who: str, machine: int, method: str, path: str, sent: object = None) -> Request:
-        asked, timeout_s = time.time(), clients.TIMEOUT_S if method == "GET" else clients.SLOW_TIMEOUT_S
+        asked, timeout_s = (
+            time.time(),
+            clients.TIMEOUT_S if method == "GET" and "jobs/" not in path else clients.SLOW_TIMEOUT_S,
+        )
         try:
             status, data = 200, self._nodes[machine].send(method, path, sent, timeout_s, self._tokens[who])
         except urllib.error.HTTPError as error:
@@ -120,6 +124,7 @@ class Desk:
             self.ask(ADMIN, machine, "GET", "/api/machines")
             if count % 5 == 0:
                 self.ask(ADMIN, machine, "GET", "/metrics")
+                self.ask(ADMIN, machine, "GET", "/api/jobs?owner=dan&ended=2")
                 self.ask(REVOKED, machine, "GET", "/api/jobs")
             if self.closed.wait(LOOK_EVERY_S):
                 return
@@ -205,6 +210,9 @@ class Desk:
                 if time.time() > deadline:
                     raise
                 time.sleep(RETRY_S)
+        if (page := self.insist(ADMIN, "GET", f"/api/jobs/{job}/view")).status == 200:
+            for each in page.body["convicted"][:PROOFS]:
+                self.insist(ADMIN, "GET", f"/api/jobs/{job}/proofs/{each['worker']}")
         if self.views[job]["started"]:
             self.fetch(job, RUN)
         with suppress(FileNotFoundError):

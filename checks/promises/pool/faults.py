@@ -5,13 +5,14 @@ import random
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from checks.promises.dealer import HARSH_LENGTH_S, Blow, Dealer, Kind
+from checks.promises.dealer import HARSH_LENGTH_S, Blow, Dealer, Kind, Ongoing
 from checks.promises.machines import KEEPERS, TURNCOAT, Machines
+from checks.promises.pool.record import ORDERLY
 from turncoat.ledger.client import Ledger
 
 CALM_S, CALM_AFTER_ALL_S = (11.0, 14.0), 31.0  # longer than a return may take, so that each is judged
@@ -30,6 +31,7 @@ class PoolDealer(Dealer):
 
     def short_deck(self) -> list[Kind]:
         return [
+            self._stop_everything,
             partial(self._power_loss, self._last),
             partial(self._pause, self._own),
             partial(self._partition, [self._own], one_way=False),
@@ -40,7 +42,7 @@ class PoolDealer(Dealer):
     def full_deck(self) -> list[Kind]:
         """Each disk is replaced twice: by an empty one, and then by the old one."""
         return [
-            *self.short_deck()[1:],
+            *self.short_deck()[2:],
             partial(self._pause, self._leading),
             partial(self._partition, [self._leading], one_way=True),
             partial(self._partition, [lambda: 0, lambda: 1], one_way=False),
@@ -56,7 +58,8 @@ class PoolDealer(Dealer):
         for count, card in enumerate(cards, start=1):
             length_s, calm_s = self._draw.uniform(*HARSH_LENGTH_S), self._draw.uniform(*CALM_S)
             self._deal(card, LONG_S if card == self._lose_for_long else length_s)
-            due = time.time() + (CALM_AFTER_ALL_S if card == self._lose_everything else calm_s)
+            is_total = card in (self._lose_everything, self._stop_everything)
+            due = time.time() + (CALM_AFTER_ALL_S if is_total else calm_s)
             yield count
             time.sleep(max(0.0, due - time.time()))
             if count >= len(deck) and not goes_on():
@@ -69,6 +72,13 @@ class PoolDealer(Dealer):
     def _last(self) -> int:
         """A borrowed one, if it has any."""
         return int(self._view()["machines"][-1])
+
+    @contextmanager
+    def _stop_everything(self) -> Ongoing:
+        self._machines.stop()
+        yield ORDERLY, True, list(range(self._machines.count))
+        for index in range(self._machines.count):
+            self._machines.start(index)
 
     def _lose_for_long(self) -> AbstractContextManager[Blow]:
         return self._power_loss(self._other)

@@ -1,5 +1,6 @@
 """The specs that the pool's researchers submit. Their plug-ins are those of examples/."""
 
+import os
 import random
 import tomllib
 from pathlib import Path
@@ -8,6 +9,8 @@ from typing import Any
 EXAMPLES = Path(__file__).parents[3] / "examples"
 MAIN_MACHINES = 4
 ENDLESS = 20_000  # steps of a job that is cancelled
+EVALUATE_EVERY = 25  # steps of a small job
+SCRIPTED_EVERY = 8  # small jobs, of which one kills a worker of its own
 KEY = "so that a job and its simulation draw alike"
 OWN_DEFENSES: list[dict[str, Any]] = [
     {"file": "nearest_mean.py"},
@@ -40,8 +43,9 @@ def main_job(steps: int) -> Tables:
     return tomllib.loads((EXAMPLES / "main.toml").read_text()) | {"steps": steps}
 
 
-def wide_job(cores: int) -> Tables:
-    """On a pool of so many cores, it computes for long enough to gain from more machines."""
+def wide_job() -> Tables:
+    """Its batch grows with the pool's cores, so that it computes long enough to gain from more."""
+    cores = len(os.sched_getaffinity(0))
     spec = _spec(256, ENDLESS, [128], OWN_DEFENSES[0], {"name": "alie", "share": 0.2}, "drop")
     return spec | {
         "name": "wide",
@@ -60,8 +64,9 @@ def own_job(number: int) -> Tables:
 def small_job(name: str, draw: random.Random) -> Tables:
     attack = {"name": draw.choice(ATTACKS), "count": 1, "from_step": draw.randint(1, 10)}
     workers, steps, late = draw.choice([16, 24]), draw.randint(30, 120), draw.choice(["wait", "drop"])
-    spec = _spec(workers, steps, [16], draw.choice(DEFENSES), attack, late)
-    return spec | {"name": name, "seed": draw.randrange(1000)}
+    spec, seed = _spec(workers, steps, [16], draw.choice(DEFENSES), attack, late), draw.randrange(1000)
+    scripted = [{"action": "kill", "target": "worker", "step": 12}] * (seed % SCRIPTED_EVERY == 0)
+    return spec | {"name": name, "seed": seed, "evaluate_every": EVALUATE_EVERY, "fault": scripted}
 
 
 def plugins_of(spec: Tables) -> dict[str, bytes]:

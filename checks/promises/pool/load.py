@@ -23,13 +23,15 @@ from checks.promises.pool.record import ADMIN, AFTERMATH, BUSY, Aftermath
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import load_cluster
 
-MACHINES, AT_FIRST = 6, 3
+MACHINES, AT_FIRST = 5, 3
 RESEARCHERS = ["dan", "eve", "fay"]  # who have the small jobs
-WIDE_OWNER, MAIN_OWNER, OWN_OWNER = "ann", "bob", "cat"
+WIDE_OWNER, MAIN_OWNER, OWN_OWNER, RIVAL = "ann", "bob", "cat", "gus"
 QUIET_FAULTS = 2  # that the wide job meets before others want its machines
+RIVAL_STEPS = 20
 THINK_S, MEDDLE_S = (15.0, 45.0), (1.0, 8.0)
 CANCELLED_SHARE, FETCHED_SHARE, DELETED_SHARE = 0.15, 0.25, 0.2
-MAIN_LIMIT_S, ENDING_S = 1800.0, 180.0
+MAIN_LIMIT_S, ENDING_S = 900.0, 180.0
+LASTING = ("record", "lab", "input")  # kinds of stored files that are never thinned
 TRACEBACK, SHOWN_BYTES = b"Traceback (most recent call last)", 3000
 
 
@@ -47,6 +49,7 @@ class Load:
                 dealer = PoolDealer(self._machines, ledger, desk.record, self._seed, lambda: desk.views[wide])
                 for count in dealer.deal(dealer.short_deck()):
                     if count == QUIET_FAULTS:
+                        users.append(desk.meanwhile(self._want_machines))
                         users += [desk.meanwhile(self._research, name) for name in RESEARCHERS]
                         users.append(desk.meanwhile(self._try_defenses))
             desk.insist(WIDE_OWNER, "POST", f"/api/jobs/{wide}/cancel")
@@ -72,17 +75,17 @@ class Load:
             desk.close()
 
     def _start_narrow_and_widen(self) -> str:
-        """The first job is submitted while three machines are removed, and then gets to borrow them."""
+        """The first job is submitted while two machines are removed, and then gets to borrow them."""
         desk, late = self._desk, range(AT_FIRST, MACHINES)
         for index in range(AT_FIRST):
             self._machines.start(index)
-        desk.admit([WIDE_OWNER, MAIN_OWNER, OWN_OWNER, *RESEARCHERS])
+        desk.admit([WIDE_OWNER, MAIN_OWNER, OWN_OWNER, RIVAL, *RESEARCHERS])
         for index in late:
             desk.admin.remove_machine(index)
         for index in range(AT_FIRST):
             desk.attend(index)
         desk.meanwhile(self._measure)
-        wide = self._begin(WIDE_OWNER, jobs.wide_job(len(os.sched_getaffinity(0))), None)
+        wide = self._begin(WIDE_OWNER, jobs.wide_job(), None)
         for index in late:
             desk.insist(ADMIN, "DELETE", f"/api/machines/{index}/removal")
             self._machines.start(index)
@@ -102,6 +105,11 @@ class Load:
 
     def _ledger(self, job: str) -> Ledger:
         return Ledger(load_cluster(self._machines.cluster_file), self._desk.views[job]["run"])
+
+    def _want_machines(self) -> None:
+        self._desk.submit(
+            RIVAL, jobs.wide_job() | {"name": "rival", "steps": RIVAL_STEPS}, MACHINES - AT_FIRST
+        )
 
     def _try_defenses(self) -> None:
         for number in itertools.count():
@@ -138,12 +146,13 @@ class Load:
         self._desk.wait(lambda: self._desk.has_ended(job) or self._calm.is_set(), MAIN_LIMIT_S)
 
     def _measure(self) -> None:
-        """The share of its cores' time that was used, by anybody, in each second of the faults."""
+        """For each second, the percentages of its cores' time that were not idle, and stolen."""
         cores = os.sched_getaffinity(0)
-        psutil.cpu_percent(percpu=True)
+        psutil.cpu_times_percent(percpu=True)
         while not self._calm.wait(1.0):
-            shares = psutil.cpu_percent(percpu=True)
-            self._desk.write(BUSY, (time.time(), statistics.fmean(shares[core] for core in cores)))
+            own = [each for core, each in enumerate(psutil.cpu_times_percent(percpu=True)) if core in cores]
+            busy = 100 - statistics.fmean(each.idle + each.iowait for each in own)
+            self._desk.write(BUSY, (time.time(), busy, statistics.fmean(each.steal for each in own)))
 
 
 def say(text: str) -> None:
@@ -155,7 +164,10 @@ def aftermath_of(machines: Machines) -> Aftermath:
     folders = [path for k in range(machines.count) for path in machines.disk(k).glob("*/[0-9]*-*")]
     commits, tracebacks = defaultdict(list), {}
     for log in (path / "commits" for path in folders if (path / "commits").exists()):
-        commits[log.parent.name].append(hashlib.sha256(log.read_bytes()).hexdigest())
+        lasting = sorted(
+            path.name for path in log.parent.rglob("*.*.*") if path.name.split(".")[1] in LASTING
+        )
+        commits[log.parent.name].append(hashlib.sha256(log.read_bytes() + str(lasting).encode()).hexdigest())
     for parent, _, names in os.walk(machines.folder):
         for log in (Path(parent, name) for name in names if name.endswith(".log") and not name[0].isdigit()):
             if log.exists() and (at := (text := log.read_bytes()).find(TRACEBACK)) >= 0:

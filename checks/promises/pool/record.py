@@ -18,6 +18,7 @@ from turncoat.queue.job import JobView
 REQUESTS, FETCHES, BUSY, AFTERMATH = "requests.jsonl", "fetches.jsonl", "busy.jsonl", "aftermath.json"
 JOBS, SPEC, RUN = "jobs", "spec.toml", "run"
 ADMIN, STRANGER, REVOKED = "admin", "stranger", "revoked"  # who asks, besides the researchers
+ORDERLY = "all machines are stopped"
 CHANGED = "changed"  # ends the name of a spec that is sent under another's key
 
 
@@ -54,7 +55,9 @@ class Aftermath(Struct, frozen=True):
     time: float
     keepers_ready: bool
     folders: list[str]  # of jobs, as MACHINE/PLACE/RUN
-    commits: dict[str, list[str]]  # by run, a hash of each keeper's log of them
+    commits: dict[
+        str, list[str]
+    ]  # by run, a hash of each keeper's log of them and of its lasting files' names
     tracebacks: dict[str, str]  # by log, the end of its first
 
 

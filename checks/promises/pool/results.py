@@ -1,8 +1,10 @@
 """Holds what was fetched to what was announced, and recomputes it."""
 
+import math
 import os
 import subprocess
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
@@ -10,16 +12,20 @@ from typing import Any
 
 import msgspec
 
-from checks.promises.evidence import METRICS, Step, read_lines
+from checks.promises.evidence import METRICS, Evidence, Step, read_lines
 from checks.promises.figures import steps_to_verify
-from checks.promises.machines import TURNCOAT
-from checks.promises.pool.record import JOBS, SPEC, Fetch, Pool
+from checks.promises.machines import KEEPERS, TURNCOAT
+from checks.promises.pool.record import JOBS, ORDERLY, SPEC, Fetch, Pool
 from checks.promises.pool.rules import Cases
+from checks.promises.rules import RESUME_S
+from turncoat.spec import load_spec
 
 STEPS, SUMMARY, EVENTS = "steps.jsonl", "summary.json", "events.jsonl"
 COMMIT_BYTES = 64  # of a step in a store's commit log
 STEPS_LAG_S = 5.0  # of a running job's logs
 SMALL_WORKERS = 64  # up to which every step is verified
+LISTED_STALL_S = 8.0
+TIMED = ("time", "step_s", "audits_by_peers", "slices_by_owners")  # of the metrics
 ENDS = ("finished", "diverged", "failed", "stopped")
 
 
@@ -98,6 +104,86 @@ def logs(pool: Pool) -> Cases:
             yield not lacking, f"job {job} waits for all, and the steps {lacking[:9]} lack somebody"
 
 
+def _summaries(pool: Pool) -> Iterator[tuple[str, Evidence, Path, dict[str, Any]]]:
+    for job, evidence in pool.jobs.items():
+        if evidence.recall.steps and (path := pool.run(job) / SUMMARY).exists():
+            yield job, evidence, path.parent, msgspec.json.decode(path.read_bytes())
+
+
+def courses(pool: Pool) -> Cases:
+    """What an ended job's files say of its pauses, its scores, its expelled and its own faults."""
+    for job, evidence, run, summary in _summaries(pool):
+        spec, metrics = load_spec(run.parent / SPEC), _lines(run / METRICS)
+        status = msgspec.json.decode((run / "status.json").read_bytes())
+        yield (
+            (status["state"], status["step"]) == (summary["state"], summary["steps"]),
+            f"job {job} has {status}",
+        )
+        unscored = [line["step"] for line in metrics if line["loss"] is None]
+        lost = [step for step in unscored if spec.evaluate_every and step % spec.evaluate_every == 0]
+        yield not lost, f"job {job} has no scores of the steps {lost}"
+        for each in summary["convicted"] if spec.audit.expel else ():
+            is_back = any(
+                each["worker"] in line["struck"] + line["left_out"] for line in metrics[each["step"] :]
+            )
+            yield not is_back, f"job {job} still counts the expelled worker {each['worker']}"
+        struck = Counter(
+            (each["step"], each["text"]) for each in _lines(run / EVENTS) if each["kind"] == "fault"
+        )
+        yield from (
+            (count == 1, f"job {job} was struck {count} times: {what}") for what, count in struck.items()
+        )
+        paused = [one for answers in evidence.answers.values() for one in answers if one.state == "paused"]
+        for a, b in pairwise(_lines(run / STEPS)):
+            stops = [fault for fault in pool.near(a["time"], b["time"], RESUME_S) if ORDERLY in fault.text]
+            has_rested = any(a["time"] < fault.end < b["time"] for fault in stops) or any(
+                a["time"] < one.asked and one.answered + 2 < b["time"] for one in paused
+            )
+            may_have = stops or any(a["time"] - 3 < one.asked < b["time"] for one in paused)
+            is_right = bool(may_have) if "resumed" in b else not has_rested
+            yield is_right, f"step {b['step']} of job {job} has resumed={b.get('resumed')}"
+        ended = pool.views[job][-1][1].ended or 0
+        swaps = [fault for fault in pool.near(evidence.recall.started or 0, math.inf) if "disk" in fault.text]
+        if summary["state"] == "finished" and not (swaps or pool.near(ended, ended + 10, 10)):
+            logs = evidence.adoptions.items()
+            done = {int(Path(name).stem) for name, log in logs if log and log[-1].step == spec.steps}
+            short = set(range(spec.workers)) - done - evidence.attackers
+            yield not short, f"the workers {sorted(short)} of job {job} have not logged its last step"
+
+
+def pages(pool: Pool) -> Cases:
+    for job, evidence, run, summary in _summaries(pool):
+        steps = _lines(run / STEPS)
+        for request in pool.granted("GET", f"/api/jobs/{job}/view"):
+            view, result = request.body, request.body["result"] or {}
+            differing = [
+                key
+                for key in result.keys() & summary.keys() - {"never_caught"}
+                if result[key] != summary[key]
+            ]
+            yield (
+                bool(result) and not differing and view["step"] == len(steps),
+                f"{request} differs in {differing}",
+            )
+            for stall in view["stalls"] if summary["state"] == "finished" else ():
+                yield (
+                    stall["is_over"] and (stall["seconds"] is None or stall["seconds"] > 0),
+                    f"{request} has {stall}",
+                )
+            for a, b in pairwise(steps):
+                meets_keepers = any(
+                    min(each.machines, default=0) < KEEPERS for each in pool.near(a["time"], b["time"], 10)
+                )
+                if b["time"] - a["time"] > LISTED_STALL_S and not ("resumed" in b or meets_keepers):
+                    is_listed = any(stall["step"] == a["step"] for stall in view["stalls"])
+                    yield is_listed, f"{request} lacks the stall after step {a['step']}"
+        for request in pool.granted("GET", f"/api/jobs/{job}/proofs/.*"):
+            proof = request.body
+            is_recorded = proof["record_hash"] in (None, "", steps[proof["step"] - 1]["record_hash"])
+            is_theirs = request.path.endswith(f"/{proof['worker']}") and proof["worker"] in evidence.attackers
+            yield proof["authentic"] and is_recorded and is_theirs, f"{request} proves nothing"
+
+
 def _turncoat(*words: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run([*TURNCOAT, *map(str, words)], capture_output=True, text=True, check=False)
 
@@ -121,6 +207,34 @@ def verified(pool: Pool) -> Cases:
         yield from threads.map(verify, sorted(_fetched(pool), key=lambda each: -pool.jobs[each.job].workers))
 
 
+def _is_close(one: object, other: object) -> bool:
+    if isinstance(one, float) and isinstance(other, float):
+        return math.isclose(one, other, rel_tol=1e-4)
+    return one == other
+
+
+def branched(pool: Pool) -> Cases:
+    """A branch of a fetched job that is extended equals one that ran at once, and verifies."""
+
+    def branch(job: str) -> tuple[bool, str]:
+        folder, at = pool.folder / JOBS / job, len(pool.jobs[job].recall.steps) // 2
+        for name, steps in (("whole", 6), ("part", 3), ("part", 6)) * (not (folder / "part").exists()):
+            flags = f"--out={folder / name}", f"--from={pool.run(job)}@{at}", f"--set=steps={steps}"
+            if (done := _turncoat("simulate", folder / SPEC, "--cores=1", *flags)).returncode:
+                return False, f"job {job} cannot be branched at step {at}: {done.stderr[-300:]}"
+        whole, part = (
+            [step.model_hash for step in read_lines(folder / k / STEPS, Step)] for k in ("whole", "part")
+        )
+        is_verified = not _turncoat("verify", folder / "part", "--cores=1").returncode
+        return len(part) == 6 and whole == part and is_verified, f"the extended branch of job {job} is wrong"
+
+    small = [
+        job for job, each, _, _ in _summaries(pool) if each.workers <= SMALL_WORKERS and each.recall.steps[7:]
+    ]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        yield from threads.map(branch, small)
+
+
 def simulated(pool: Pool) -> Cases:
     """Under late = "wait" and one key, neither faults nor machines change a bit or a conviction."""
 
@@ -130,18 +244,27 @@ def simulated(pool: Pool) -> Cases:
         models = [step.model_hash for step in read_lines(folder / "simulated" / STEPS, Step)]
         if done.returncode or models[: len(history)] != [step.model_hash for step in history]:
             return False, f"job {job} has other models than its simulation {done.stderr[-300:]}"
-        real, same = (
-            [line["convicted"] for line in _lines(run / METRICS)] for run in (folder, folder / "simulated")
-        )
-        return real == same[: len(real)], f"job {job} has other convictions than its simulation"
+        real = _lines(folder / METRICS)[
+            : len(history) - (len(history) < len(models))
+        ]  # a cancel adds a score
+        for line, same in zip(real, _lines(folder / "simulated" / METRICS), strict=False):
+            if keys := [key for key in same if key not in TIMED and not _is_close(same[key], line.get(key))]:
+                return False, f"step {line['step']} of job {job} differs from its simulation in {keys}"
+        return True, ""
 
     waiting = [job for job, evidence in pool.jobs.items() if evidence.waits_for_all and evidence.recall.steps]
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         yield from threads.map(compare, waiting)
 
 
-RULES: dict[str, Callable[[Pool], Cases]] = {"A fetch has every announced step": fetches, "Logs agree": logs}
+RULES: dict[str, Callable[[Pool], Cases]] = {
+    "A fetch has every announced step": fetches,
+    "Logs agree": logs,
+    "Logs tell a job's course": courses,
+    "Pages and proofs": pages,
+}
 RECOMPUTING: dict[str, Callable[[Pool], Cases]] = {
     "Every fetch verifies": verified,
     "No fault changes a bit": simulated,
+    "Fetched jobs branch": branched,
 }

@@ -68,6 +68,10 @@ def answers(pool: Pool) -> Cases:
     for request in pool.granted("GET", "/api/jobs"):
         ids = [int(view["id"]) for view in request.body["jobs"]]
         yield ids == sorted(set(ids)), f"{request} lists {ids}"
+    for request in pool.granted("GET", r"/api/jobs\?owner=dan&ended=2"):
+        listed = request.body["jobs"]
+        ended = sum(view["state"] in ("finished", *UNWANTED_ENDS) for view in listed)
+        yield ended <= 2 and all(view["owner"] == "dan" for view in listed), f"{request} is not filtered"
     for request in pool.granted("GET", "/metrics"):
         if re.search(r"^turncoat_quorum 1", request.body, re.MULTILINE):
             for job, step in re.findall(r'turncoat_job_step\{id="(\d+)".*\} (\S+)', request.body):
@@ -77,6 +81,10 @@ def answers(pool: Pool) -> Cases:
                 )
     for job, evidence in pool.jobs.items():
         times, ends = [step.time for step in evidence.recall.steps], evidence.recall.outcome
+        for told in (answer for answers in evidence.answers.values() for answer in answers if answer.steps):
+            first, last = told.steps[0], told.steps[-1]
+            is_sound = last.step - first.step == len(told.steps) - 1 and last.time < told.answered + 1
+            yield is_sound, f"job {job} had the steps {first.step} to {last.step} told with a gap, or early"
         yield times == sorted(times), f"the times of job {job}'s steps go back"
         for request, view in pool.views.get(job, []):
             text = f"{request} has job {job} {view.state} at step {view.step} ({view.reason})"
@@ -110,6 +118,8 @@ def submissions(pool: Pool) -> Cases:
             yield not name.endswith(CHANGED), f"job {job} took a key that another had"
     for path, jobs in ids.items():
         yield len(jobs) == 1, f"{path} became the jobs {sorted(jobs)}"
+    for request in (each for each in pool.requests if each.status == 404 and each.job):
+        yield not pool.is_kept(request.job or "", request.answered), f"{request}: {request.body}"
     for request in pool.granted("GET", "/api/jobs"):
         due = {job for job, receipt in pool.receipts.items() if receipt.answered < request.asked}
         due -= {view["id"] for view in request.body["jobs"]}
@@ -138,6 +148,7 @@ def endings(pool: Pool) -> Cases:
                 yield view.over or "being cancelled" in view.reason, f"{request} has job {job} alive again"
             if view.state == "finished":
                 is_whole = view.step == view.steps and view.accuracy is not None and not view.reason
+                is_whole &= view.accuracy == end.accuracy
                 yield is_whole, f"{request} has job {job} finished without its results"
         if end.state == "finished" and job in pool.jobs:
             done = pool.jobs[job].recall.steps[-1].time
