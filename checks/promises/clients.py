@@ -140,6 +140,7 @@ def recall(node: Node, job: str, record: Path, known: Histories | None = None) -
             jobs[index] = msgspec.structs.replace(other, commits=known[other.id])
     outcome = f"{view['state']}: {view['reason']}" if view["ended"] else ""
     times = view["started"], view["ended"] if view["state"] == "cancelled" else None
-    found = Recall(asked, steps, jobs, node.convicted(job, SLOW_TIMEOUT_S), outcome, view["owner"], *times)
+    convicted = node.convicted(job, SLOW_TIMEOUT_S) if steps else []  # a job that never started has no view
+    found = Recall(asked, steps, jobs, convicted, outcome, view["owner"], *times)
     record.mkdir(parents=True, exist_ok=True)
     write_atomically(record / RECALL, msgspec.json.encode(found))

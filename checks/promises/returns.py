@@ -6,8 +6,10 @@ is away from a step if its input was left out, or if another machine than its ho
 
 A worker's home is its first machine. When the job's machines change, it becomes the one where the worker ran
 most while just those machines ran workers. The old home counts too, until the worker has reached the new.
+The same holds for a job that starts during a fault.
 """
 
+import math
 from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterator
@@ -56,12 +58,15 @@ def _whereabouts(evidence: Evidence) -> dict[int, dict[str, set[int]]]:
 
 
 def _periods(evidence: Evidence, ran: dict[int, dict[str, set[int]]]) -> Iterator[_Period]:
-    """One for each change of the job's machines."""
+    """One for each change of the job's machines, and for its start if a fault met that."""
     hosts: dict[int, set[str]] = defaultdict(set)
     for machine, steps in (each for own in ran.values() for each in own.items()):
         for step in steps:
             hosts[step].add(machine)
     placements, times = evidence.placements(), [step.time for step in evidence.recall.steps]
+    started = evidence.recall.started or math.inf
+    if any(each.start < times[0] and started < each.end + RETURN_S for each in evidence.faults if times):
+        placements = placements[:1] + placements  # some workers may have begun away from home
     firsts = [bisect(times, since) + 1 for since, _ in placements[1:]] + [len(times) + 1]
     for ((_, before), (_, after)), (first, end) in zip(pairwise(placements), pairwise(firsts), strict=False):
         listed = set(map(str, after))

@@ -197,3 +197,12 @@ def test_what_disables_a_job_follows_its_width(at, disabling):
 @pytest.mark.parametrize(("steps", "is_broken"), [(range(50, 60), False), (range(50, 63), True)])
 def test_without_a_fault_no_worker_is_left_out_for_long(steps, is_broken):
     assert any(live(record([], {3: steps}))) == is_broken
+
+
+@pytest.mark.parametrize("back_s", [3, 14])
+def test_a_worker_that_began_elsewhere_during_a_fault_has_its_home_all_the_same(back_s):
+    faults = [Fault(-5, 0.5, "pause"), Fault(10.5, 12.5, "cut")]
+    evidence = resized([(0, 0), (3, 3), (11, 0), (12 + back_s, 3)], faults, {})
+    evidence.answers["client"] = [Answer(0, 0.1, "starting", machines=[0, 1, 2, 3])]
+    evidence.recall = replace(evidence.recall, started=0.1)
+    assert said(evidence).endswith(f"; back {back_s + 0.5} s after its end")

@@ -30,7 +30,7 @@ QUIET_FAULTS = 2  # that the wide job meets before others want its machines
 RIVAL_STEPS = 20
 THINK_S, MEDDLE_S = (15.0, 45.0), (1.0, 8.0)
 CANCELLED_SHARE, FETCHED_SHARE, DELETED_SHARE = 0.15, 0.25, 0.2
-MAIN_LIMIT_S, ENDING_S = 900.0, 180.0
+MAIN_LIMIT_S, ENDING_S = 600.0, 180.0
 LASTING = ("record", "lab", "input")  # kinds of stored files that are never thinned
 TRACEBACK, SHOWN_BYTES = b"Traceback (most recent call last)", 3000
 

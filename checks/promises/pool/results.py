@@ -39,7 +39,9 @@ def _fetched(pool: Pool) -> list[Fetch]:
 
 def fetches(pool: Pool) -> Cases:
     for fetch in pool.fetches:
-        yield not fetch.error, f"the fetch of {fetch.folder} failed: {fetch.error}"
+        has_steps = fetch.job not in pool.jobs or pool.jobs[fetch.job].recall.steps
+        is_empty = "never started" in fetch.error and not has_steps
+        yield not fetch.error or is_empty, f"the fetch of {fetch.folder} failed: {fetch.error}"
     for fetch in _fetched(pool):
         run, history = pool.folder / fetch.folder, pool.jobs[fetch.job].recall.steps
         held = sum(log.stat().st_size // COMMIT_BYTES for log in run.glob("machines/0/store/*/commits"))
