@@ -111,7 +111,7 @@ That is 985 different steps, with 224 of the 224 that `check` names around the f
 
 ## On four addresses, after the fixes to packing and thinning
 
-tests/testers/records/main_job.py ran ee28a78e on eight shared cores. 2,000 steps met four kills, four pauses and four cuts of 8 s, and the longest step took 4.2 s.
+A script, since replaced by [the check of a pool](../checks/promises/README.md#a-whole-pool), ran ee28a78e on eight shared cores. 2,000 steps met four kills, four pauses and four cuts of 8 s, and the longest step took 4.2 s.
 `fang_krum`, `min_max` and `rop` ran 100 steps each, with one fault. All four jobs finished, and `verify` recomputed every step. Each ran once.
 
 ## On 0.8.0
