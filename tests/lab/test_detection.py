@@ -19,6 +19,7 @@ from turncoat.protocol.statements import hash_of
 from turncoat.report.page import render_report
 from turncoat.results.files import read_metrics
 from turncoat.server.dashboard.views import Watch
+from turncoat.spec import SpecError
 from turncoat.spec.schema import DefenseSpec
 
 BY_LOT = """
@@ -147,6 +148,14 @@ def test_pages_show_the_figures_and_verify_recomputes_them(tmp_path, monkeypatch
     lines = folder / "metrics.jsonl"
     lines.write_text(lines.read_text().replace('"detection_fpr":0.0', '"detection_fpr":0.1', 1))
     assert "step 1: metrics.jsonl gives detection_fpr" in verdict(folder)[1]
+
+
+@pytest.mark.parametrize(("strikers", "f"), [({}, 4), ({"strikers": 2}, 2)])
+def test_attackers_who_are_always_drawn_need_a_number_and_the_refusal_counts_them(tmp_path, strikers, f):
+    tables = {"defense": {"name": "trimmed_mean", "f": "attackers"}, "worker": {"participation": 0.75}}
+    attack = {"name": "sign_flip", "count": 4, "always_drawn": True, **strikers}
+    with pytest.raises(SpecError, match=f"\n  f = {f}$"):
+        simulated(tmp_path, attack=[attack], **tables)
 
 
 @pytest.mark.parametrize(("count", "participation", "f"), [(0, 1, 0), (5, 1, 5), (9, 1, 6), (3, 0.5, 2)])

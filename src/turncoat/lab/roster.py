@@ -426,10 +426,7 @@ class Roster:
 
 def _check_draws(tables: list[Coalition], spec: Spec) -> None:
     """The most are at work in a step in which one of them begins."""
-    drawn = spec.drawn
-    if tables and spec.is_partial and spec.defense.f == "attackers":
-        reason = "would count the attackers as if they were drawn at random, and some are always_drawn"
-        raise SpecError("defense.f", f"{reason}. Give their number in a draw, such as:\n  f = 1")
+    drawn, most_of_all = spec.drawn, 0
     for one in tables:
         step = one.table.from_step
         together = [it for it in tables if it.table.from_step <= step <= (it.table.to_step or step)]
@@ -440,6 +437,10 @@ def _check_draws(tables: list[Coalition], spec: Spec) -> None:
                 f"asks for up to {most} of the {drawn} places in a draw. "
                 "Say how many strike in a step, such as:\n  strikers = 1",
             )
+        most_of_all = max(most_of_all, most)
+    if tables and spec.is_partial and spec.defense.f == "attackers":
+        reason = "would count the attackers as if they were drawn at random, and some are always_drawn"
+        raise SpecError("defense.f", f"{reason}. Give their number in a draw, such as:\n  f = {most_of_all}")
 
 
 def _most(strikers: int | list[int]) -> int:
