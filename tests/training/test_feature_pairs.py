@@ -409,8 +409,7 @@ def test_a_run_has_the_weights_statistics_and_scores_of_plain_pytorch(tmp_path, 
         stored = task.state_dict(state[MODEL_ROW].copy()).values()
         weights = parameters_to_vector(model.parameters())
         model.load_state_dict(dict(zip(model.state_dict(), stored, strict=True)))
-        slack = {"atol": 2e-4, "rtol": 0} if has("local adamw") else {}  # it divides by small gradients
-        torch.testing.assert_close(parameters_to_vector(model.parameters()), weights, **slack)
+        torch.testing.assert_close(parameters_to_vector(model.parameters()), weights)
         torch.testing.assert_close(statistics_of(model), statistics)
     with torch.no_grad():
         x = turncoat.Run(folder).test_set()[0]

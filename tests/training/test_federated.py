@@ -19,6 +19,8 @@ from turncoat.protocol.manifest import read_manifest
 from turncoat.results.files import read_metrics
 from turncoat.results.lifespan import lifespan_of
 from turncoat.spec import PluginError, SpecError
+from turncoat.spec.schema import WorkerSpec
+from turncoat.training.local_steps import descend
 from turncoat.training.task import Task
 
 SITES = [400, 50, 45, 40, 37, 33]
@@ -238,3 +240,16 @@ def test_a_run_that_loses_a_host_gives_the_simulations_model_and_verifies(experi
     assert (summary["state"], summary["model_hash"]) == ("finished", experiment.simulated_hash())
     assert not summary["honest_convicted"] and all(1 in it["struck"] for it in experiment.lines("metrics"))
     experiment.turncoat("verify", experiment.out, "--steps", "1-8", "--cores", 2)
+
+
+def test_local_adamw_follows_pytorchs_on_the_same_gradients_of_any_size():
+    """Gradients near `eps` too, which a whole model's rounding would blur."""
+    gradients = np.random.default_rng(0).normal(size=(30, 64)) * np.logspace(-11, 2, 64)
+    gradients, theirs = gradients.astype(np.float32), torch.zeros(64, dtype=torch.float64)
+    optimizer = torch.optim.AdamW([theirs], 1, weight_decay=0)
+    for gradient in gradients:
+        theirs.grad = torch.from_numpy(gradient).double()
+        optimizer.step()
+    table = WorkerSpec(local_steps=30, local_rate=1, local_optimizer="adamw")
+    ours, _ = descend(lambda _, turn: (gradients[turn].copy(), 0), np.zeros(64, np.float32), 64, table, 30)
+    np.testing.assert_allclose(ours, -theirs.numpy() / 30, rtol=0, atol=1e-6)
