@@ -23,6 +23,7 @@ from attack_plugins import HEAD, TWINS
 
 EXAMPLES = Path("examples").absolute()
 WARM_STEPS, DISPUTE_STEP = 8, 20
+CONVICTING_STEPS = 56  # after those, in which disputes still have a plug-in model repeated
 OWN_ATTACK, OWN_MODEL = "attack=[{file='OWN', share=0.25}]", "model={file='OWN'}"
 NEAREST_ROWS = """
 import numpy as np
@@ -132,8 +133,10 @@ def commits(run: Path) -> list[float]:
 def step_times(case: str, folder: Path, steps: int, flags: list[str]) -> list[float]:
     source, *changes = CASES[case]
     (folder / "own.py").write_text(source)
+    steps += CONVICTING_STEPS * (source == MLP)
     steps = {"rows": WARM_STEPS + 5, "dispute": DISPUTE_STEP + 10}.get(case, steps)
-    sets = [f"--set={each.replace('OWN', f'{folder}/own.py')}" for each in (*changes, f"steps={steps}")]
+    changes += f"steps={steps}", f"evaluate_every={steps}"  # a short run would else score every other step
+    sets = [f"--set={each.replace('OWN', f'{folder}/own.py')}" for each in changes]
     cores = sorted(os.sched_getaffinity(0))[: CORES.get(case)]
     command = "-m", "turncoat", "run", EXAMPLES / "main.toml", *flags, *sets, "--out", folder / "run"
     python(*command, preexec_fn=lambda: os.sched_setaffinity(0, cores))
@@ -171,8 +174,12 @@ def main() -> None:
     def result(case: str, folder: Path) -> str:
         if case in PRETRAINED:
             return waits(case, folder)
-        step_s = usual_s[case] = statistics.median(times := step_times(case, folder, given.steps, flags))
-        words = f"{1000 * step_s:.0f} ms a step"
+        times, words = step_times(case, folder, given.steps, flags), ""
+        if CASES[case][0] == MLP:
+            early_s, times = statistics.median(times[: given.steps - WARM_STEPS]), times[CONVICTING_STEPS:]
+            words = f"{1000 * early_s:.0f} ms while attackers are convicted, and then "
+        step_s = usual_s[case] = statistics.median(times)
+        words += f"{1000 * step_s:.0f} ms a step"
         if case == "dispute":
             return f"{words}, and at most {max(times):.2f} s, or {max(times) / step_s:.1f} steps"
         if case == "rows":

@@ -50,6 +50,28 @@ and no pass for a bound that is infinite anyway.
 
 After those runs a vector from the plug-in lost two of its copies, and a result that the owners are told is shared once, not once for each drawn slice.
 
+## Between machines
+
+On 16 machines examples/nearest_mean.py took 2 to 3 times the built-in's step. These are counts for the main job on 16 hosts in one process (tests/host/test_rounds.py), up to the state on which the next inputs are asked.
+**The change was not timed on real machines.** It keeps every bit.
+
+| | Rounds in series | Frames from a host | MB from a host |
+| --- | --- | --- | --- |
+| The built-in centered clipping | 3 | 45 | 9.6 |
+| examples/nearest_mean.py, before | 9 | 180 | 13.7 |
+| ... with its first mean rehearsed, and no wait for a request that needs no frame | 8 | 165 | 13.7 |
+| ... and the agreement on its result awaited only before the report | 7 | 165 | 13.7 |
+| examples/centered_clip.py with one iteration, now | 5 | 120 | 1.3 times the built-in's, on a smaller model |
+
+- The plain mean is [rehearsed](three-rounds.md#three-rounds) in the plug-in's place, so it arrives with the crafted vector. The plug-in gets it only if it asks for exactly that sum.
+- An answer that is at hand is right whatever the others have asked. So the hosts' hashes are compared before the next frame is taken, and at the latest before anything is reported. A step that is already sealed still waits that last round.
+- **Failed:** packing the second vector against the first, in place of `start`. It took 4% more bytes.
+
+**What is left is mostly the rule's own.** It needs a mean, distances from that, and a second sum: after the built-in's three rounds come the distances, the chosen inputs' largest scales, their sums and the join.
+The scales could go only if every host had all inputs' scales, which is 1 MB more. Packing, the early start and steps on a guess already applied.
+Under a profiler the defense took 85 core-ms on a host: 35 for the second sum, 13 for the distances, 10 for the joins, and about 15 for the vectors' copies and checksums and the talk with its process.
+A rule of two sums will hardly come within 1.5 times one of a single foreseen sum while the links set the pace, since its bytes alone are 1.44 times as many.
+
 ## Whole rows
 
 With four hosts, the leader or another host was lost right after steps 1 and 2. Those steps compare a fresh process, whose 4 GB of shared memory stayed mapped in a cycle of references.

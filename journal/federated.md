@@ -21,6 +21,14 @@ An epoch's short batch gets a native stack of its own size, so an MLP keeps the 
   That is nearly proportional to the shard's size, so the error was 0.1%. The comparison of a cluster's hash with a simulation's found it.
 - FLAME rebuilds each worker's model from its input, and knew only local steps. It is now in the test of pairs with epochs and `train`.
 
+## All draws of the test of pairs
+
+With `DRAWS=all`, all 87 draws pass. One of an earlier list of 78 had seemed to fail before it built its bundle, in a run that ended early and whose output was not kept. All 78 build their bundles now, so **that was not reproduced**.
+The guess had been BatchNorm on an epoch's last batch of one. It was wrong: no shard of those draws leaves one example.
+
+Local AdamW had been given a tolerance of 2e-4. It hid no difference: in the 36 draws of both lists the worst weight is off by 8e-6, and most draws by under 5e-7. But it would have passed a beta2 of 0.99 in 18 of 19 draws,
+and a weight decay of 0.01 in 6. So it is gone, and a test on given gradients holds `eps` and both betas.
+
 ## What is left
 
 - Epochs have not been timed beside the plain loop on the benchmark machine. `bench/plain_fedavg.py --epochs 1 --rounds 3 --turns 3` does so. The sweep alone took 77 to 85 s on 32 cores

@@ -50,7 +50,7 @@ It holds up to 400 MB of pieces for a host. Sending each input as it is checked 
 ## A defense on `inputs`
 
 Hosts took a round to agree on each request. Now the request's first frames leave with the agreement, and none is taken until that is in.
-A first `inputs.mean()` travels with the lab's moments. examples/nearest_mean.py takes 9 rounds, where by the same count it took 13.
+A first `inputs.mean()` travels with the lab's moments. examples/nearest_mean.py takes 9 rounds, where by the same count it took 13. It has [since come to 7](defenses-on-inputs.md#between-machines).
 
 ## What went wrong
 
