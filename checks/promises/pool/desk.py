@@ -201,6 +201,8 @@ class Desk:
     def gather(self, job: str, histories: clients.Histories) -> None:
         """Completes the job's record folder."""
         folder, deadline = self.record / JOBS / job, time.time() + PATIENCE_S
+        if self.has_ended(job):  # a cancelled job is listed so before it has closed
+            self.wait(lambda: self._nodes[self._next_node()].steps(job, 0).state in ENDED, PATIENCE_S)
         self._mirror(job)
         while True:
             try:

@@ -27,7 +27,6 @@ MACHINES, AT_FIRST = 5, 3
 RESEARCHERS = ["dan", "eve", "fay"]  # who have the small jobs
 WIDE_OWNER, MAIN_OWNER, OWN_OWNER, RIVAL = "ann", "bob", "cat", "gus"
 QUIET_FAULTS = 2  # that the wide job meets before others want its machines
-RIVAL_STEPS = 20
 THINK_S, MEDDLE_S = (15.0, 45.0), (1.0, 8.0)
 CANCELLED_SHARE, FETCHED_SHARE, DELETED_SHARE = 0.15, 0.25, 0.2
 MAIN_LIMIT_S, ENDING_S = 600.0, 180.0
@@ -49,7 +48,9 @@ class Load:
                 dealer = PoolDealer(self._machines, ledger, desk.record, self._seed, lambda: desk.views[wide])
                 for count in dealer.deal(dealer.short_deck()):
                     if count == QUIET_FAULTS:
-                        users.append(desk.meanwhile(self._want_machines))
+                        rival = desk.submit(RIVAL, jobs.wide_job() | {"name": "rival"}, MACHINES - AT_FIRST)
+                    if count == QUIET_FAULTS + 2:
+                        desk.insist(RIVAL, "POST", f"/api/jobs/{rival}/cancel")
                         users += [desk.meanwhile(self._research, name) for name in RESEARCHERS]
                         users.append(desk.meanwhile(self._try_defenses))
             desk.insist(WIDE_OWNER, "POST", f"/api/jobs/{wide}/cancel")
@@ -105,11 +106,6 @@ class Load:
 
     def _ledger(self, job: str) -> Ledger:
         return Ledger(load_cluster(self._machines.cluster_file), self._desk.views[job]["run"])
-
-    def _want_machines(self) -> None:
-        self._desk.submit(
-            RIVAL, jobs.wide_job() | {"name": "rival", "steps": RIVAL_STEPS}, MACHINES - AT_FIRST
-        )
 
     def _try_defenses(self) -> None:
         for number in itertools.count():
