@@ -180,7 +180,8 @@ def cancels_and_deletions(pool: Pool) -> Cases:
             if pool.aftermath and pool.aftermath.time > pool.due(
                 request.answered, request.answered, CLEARED_S
             ):
-                left = [folder for folder in pool.aftermath.folders if f"/{job}-" in folder]
+                held = (folder for folder in pool.aftermath.folders if f"/{job}-" in folder)
+                left = [folder for folder in held if "/logs/" not in folder]  # hosts' logs stay for a day
                 yield not left, f"job {job} was deleted, and {left} are left"
 
 
