@@ -3,13 +3,13 @@
 import threading
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.lab.small_runs import simulated
 from tests.support import PATIENCE_S
 from turncoat.spec.schema import MetricSpec
+from turncoat.training.state import MODEL_ROW, initial_state
 from turncoat.verify import rescoring
 from turncoat.verify.stored_files import StoredFiles, evaluation_of
 
@@ -26,15 +26,15 @@ def test_slow_scores_are_made_side_by_side_and_a_wrong_one_is_named(run, monkeyp
     def evaluate(model):
         if next(calls) in (2, 3, 4):
             together.wait(PATIENCE_S)
-        logged = evaluation_of(files.metrics[model[0] - 1])
-        return replace(logged, loss=logged.loss + (model[0] == 7))
+        logged = evaluation_of(files.metrics[int(model[0]) - 1])
+        return replace(logged, loss=logged.loss + bool(model[0] == 7))
 
     monkeypatch.setattr(rescoring, "Evaluator", lambda _: SimpleNamespace(evaluate=evaluate))
     monkeypatch.setattr(rescoring, "SLOW_S", 0)
-    scores, model = rescoring.Rescoring(files, 3), np.zeros(1, int)
+    scores, state = rescoring.Rescoring(files, 3), initial_state(files.manifest.spec, files.bundle)
     for step in range(1, files.head + 1):
-        model[0] = step
-        scores.on_model(step, model)
+        state[MODEL_ROW, 0] = step
+        scores.on_state(step, state)
     [problem] = scores.problems()
     assert problem.startswith("step 7: metrics.jsonl gives loss") and scores.count == files.head
 

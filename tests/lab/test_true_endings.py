@@ -1,7 +1,8 @@
-"""`finished` means that every step is listed and scored, and `diverged` that the model overflowed."""
+"""`finished` means that every step is listed and scored, and `diverged` that training overflowed."""
 
 import shutil
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -24,6 +25,13 @@ from torch import nn
 
 def build(shape, classes):
     return nn.Sequential(nn.Linear(shape[0], 32), nn.LayerNorm(32), nn.GELU(), nn.Linear(32, classes))
+"""
+RMSPROP = """
+import numpy as np
+
+def update(model, gradient, slots, rate):
+    slots[0] = 0.99 * slots[0] + 0.01 * gradient * gradient
+    return model - rate * gradient / (np.sqrt(slots[0]) + 1e-8)
 """
 UNSCORABLE = """
 import time, torch
@@ -128,6 +136,42 @@ def test_an_overflow_in_the_last_step_is_divergence(tmp_path):
         tmp_path, steps=4, attack=attack, defense={"name": "mean"}, audit={"expel": False}
     )
     assert (summary.state, summary.steps) == ("diverged", 4) and verdict(run)[0]
+
+
+def attacked_through(base, optimizer, sigma):
+    (base / "rmsprop.py").write_text(RMSPROP)
+    attack = [{"name": "gaussian", "sigma": sigma, "count": 2, "from_step": 5}]
+    tables = {"attack": attack, "defense": {"name": "mean"}, "audit": {"expel": False}}
+    return simulated(base, optimizer=optimizer | {"rate": 0.01}, evaluate_every=3, **tables)
+
+
+def rewrite_results(run, summary, overflows):
+    lines = [replace(line, overflows=overflows) if line.is_scored else line for line in read_metrics(run)]
+    (run / "metrics.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(lines))
+    write_json(run / SUMMARY_FILE, summary)
+
+
+@pytest.mark.parametrize("optimizer", [{"name": "adamw"}, {"file": "rmsprop.py", "slots": 1}])
+def test_an_optimizer_whose_state_overflows_has_diverged(tmp_path, optimizer):
+    run, summary = attacked_through(tmp_path, optimizer, 1e30)
+    assert (summary.state, summary.steps) == ("diverged", 12) and summary.loss is not None
+    assert "the optimizer's state overflows by step 6" in summary.reason
+    assert [line.step for line in read_metrics(run) if line.overflows] == [6, 9, 12]
+    assert verdict(run)[0]
+
+    write_json(run / SUMMARY_FILE, finished := replace(summary, state="finished", reason=""))
+    assert "wrong about how the run ended" in verdict(run)[1]
+    rewrite_results(run, finished, None)  # as up to 0.7.0
+    assert verdict(run)[0]
+
+
+def test_an_optimizer_whose_state_is_only_large_has_not_diverged(tmp_path):
+    run, summary = attacked_through(tmp_path, {"name": "adamw"}, 1e10)
+    assert summary.state == "finished" and verdict(run)[0]
+
+    reason = "the optimizer's state overflows by step 3, which halts training"
+    rewrite_results(run, replace(summary, state="diverged", reason=reason), True)
+    assert "gives overflows as True" in verdict(run)[1]
 
 
 @pytest.mark.parametrize("every", [None, 12])

@@ -33,8 +33,13 @@ def ending_of(
             return failure or unscored(spec, len(metrics) + 1, "its step could not be read")
     if not has_all_steps:
         return claimed
-    is_sound = metrics[-1].loss is not None or metrics[-1].overflows is False  # but for extreme test examples
-    return Status("finished") if is_sound else overflowed(listed)
+    last = metrics[-1]
+    if last.loss is None:  # extreme test examples can do that to a sound model
+        return Status("finished") if last.overflows is False else overflowed(listed)
+    if last.overflows:
+        first = next(each.step for each in metrics if each.overflows)
+        return Status("diverged", f"the optimizer's state overflows by step {first}, which halts training")
+    return Status("finished")
 
 
 def overflowed(step: int) -> Status:

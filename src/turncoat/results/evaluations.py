@@ -14,7 +14,7 @@ from turncoat.results.evaluator import Evaluator
 from turncoat.results.files import Evaluation
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Spec
-from turncoat.training.state import MODEL_ROW
+from turncoat.training.state import MODEL_ROW, optimizer_overflows
 from turncoat.training.stored import map_array
 
 FEWEST_POINTS, MOST_POINTS = 10, 200  # of a curve by default, before rounding
@@ -52,7 +52,8 @@ class Evaluations:
         if version is None:
             return Evaluation()
         self._version = version
-        return self._evaluate(version.state[MODEL_ROW].copy())
+        evaluation = self._evaluate(version.state[MODEL_ROW].copy())
+        return evaluation.with_optimizer(optimizer_overflows(version.state, self._bundle))
 
     def interrupt(self) -> None:
         self._evaluator.interrupt()

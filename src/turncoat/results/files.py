@@ -59,7 +59,11 @@ class Scores(Result, frozen=True, kw_only=True):
 
 
 class Evaluation(Scores, frozen=True, kw_only=True):
-    overflows: bool | None = None  # on training data too. Tried only if the test loss is not finite
+    # The optimizer's state, or the model on training data, which is tried only if the test loss is not finite
+    overflows: bool | None = None
+
+    def with_optimizer(self, overflows: bool) -> "Evaluation":
+        return msgspec.structs.replace(self, overflows=True) if overflows else self
 
 
 class Convicted(Result, frozen=True, kw_only=True):

@@ -51,6 +51,12 @@ def place_statistics(state: Floats) -> None:
         state[MODEL_ROW, -len(values) :] = values
 
 
+def optimizer_overflows(state: Floats, bundle_folder: Path) -> bool:
+    """Whether a parameter's slot is not finite. AdamW then leaves it finite, and trains it no more."""
+    size = sum(read_description(bundle_folder).sizes) or None
+    return not all(np.isfinite(slot[:size]).all() for slot in fixed_rows(state)[MODEL_ROW + 1 :])
+
+
 def _optimize(spec: Spec, step: int, before: Floats, after: Floats, bundle_folder: Path) -> None:
     optimizer = make_optimizer(spec)
     step += optimizer.updates_before

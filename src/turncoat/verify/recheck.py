@@ -95,7 +95,7 @@ class _Recheck(Replayer):
             self._problems.append(f"step {record.step}: its aggregate is outside its bound")
 
     def on_state(self, record: Record) -> None:
-        self._rescoring.on_model(record.step, self.engine.state[1])
+        self._rescoring.on_state(record.step, self.engine.state)
         if time.monotonic() > self._told_at + PROGRESS_EVERY_S:
             self._told_at = time.monotonic()
             tell(f"replayed up to step {record.step}")

@@ -15,6 +15,7 @@ from turncoat.results.files import METRICS_FILE, Evaluation
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Column
 from turncoat.system.room import free_memory_bytes
+from turncoat.training.state import MODEL_ROW, optimizer_overflows
 from turncoat.training.stored import map_array, read_description
 from turncoat.verify.stored_files import StoredFiles, differences, evaluation_of
 
@@ -53,21 +54,23 @@ class Rescoring:
         self._problems: list[str] = []
         self.count = 0
 
-    def on_model(self, step: int, model: Floats) -> None:
+    def on_state(self, step: int, state: Floats) -> None:
         metrics = self._files.metrics
         if step <= len(metrics) and evaluation_of(metrics[step - 1]) != Evaluation():
             self._settle(self._most_waiting)
-            self._waiting.append((step, self._threads.submit(self._evaluate, model.copy())))
+            overflows = optimizer_overflows(state, self._files.bundle)
+            evaluating = self._threads.submit(self._evaluate, state[MODEL_ROW].copy(), overflows)
+            self._waiting.append((step, evaluating))
 
     def problems(self) -> list[str]:
         """Waits for all scores."""
         self._settle(0)
         return self._problems
 
-    def _evaluate(self, model: Floats) -> Evaluation:
+    def _evaluate(self, model: Floats, overflows: bool) -> Evaluation:
         evaluator, began_at = self._idle.get(), time.monotonic()
         try:
-            return evaluator.evaluate(model)
+            return evaluator.evaluate(model).with_optimizer(overflows)
         finally:
             if self._further and self._has_loaded and time.monotonic() >= began_at + SLOW_S:
                 further, self._further = self._further, 0

@@ -195,7 +195,8 @@ class StoredFiles:
         if innocent and status == ending(self.roster, innocent, status):
             return True
         if len(self.metrics) == spec.steps and status == Status("finished"):
-            return True  # up to 0.4.0, also of a last model that overflows
+            last = self.metrics[-1]
+            return last.loss is None or not last.overflows  # up to 0.4.0, also of a last model that overflows
         if len(self.metrics) == spec.steps and self.metrics[-1].loss is None and status == overflowed(listed):
             return True  # also of a model that had outlived such a loss
         return status == ending_of(spec, status, listed, self.metrics)
