@@ -3,13 +3,16 @@
     taskset -c 0-7 python bench/queue/cells.py              # every row
     taskset -c 0-7 python bench/queue/cells.py idle listing
 
-The cells are those of examples/study.toml, each with a seed of its own. It runs on release 0.7.0 too.
+The cells are those of examples/study.toml, each with a seed of its own. Every part ends by the clock, however
+slow the pool is. Parts may run side by side on separate cores. It runs on release 0.7.0 too.
 """
 
 import argparse
+import math
 import os
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 import tomllib
@@ -42,6 +45,8 @@ WIDE = {"workers": 256, "steps": 20_000, "model": {"hidden": [512]}, "data": {"b
 CORES = sorted(os.sched_getaffinity(0))
 RESEARCHERS = 40
 TIMED_S, REFRESH_S = 15.0, 2.0
+NEWCOMER_S = 30.0  # for which a newcomer's first step is awaited at least
+WAITING_JOBS = 2000
 
 Row = tuple[str, str, str]  # what, its figure, and the target
 
@@ -82,7 +87,8 @@ def researcher(folder: Path, name: str) -> Client:
 
 def submit_sweeps(folder: Path, count: int, researchers: int) -> list[list[str]]:
     def submit(k: int) -> list[str]:
-        return people[k].submit_all([spec_from_dict(cell(n), Path()) for n in range(k, count, researchers)])
+        specs = [spec_from_dict(cell(n), Path()) for n in range(k, count, researchers)]
+        return people[k].submit_all(specs)
 
     people = [researcher(folder, f"r{k}") for k in range(researchers)]
     with ThreadPoolExecutor(8) as pool:
@@ -90,9 +96,7 @@ def submit_sweeps(folder: Path, count: int, researchers: int) -> list[list[str]]
 
 
 def first_step_at(admin: Client, job: str) -> float:
-    """Infinite if it has none yet."""
-    steps = next(admin.follow(job)).steps if admin.job(job).step else []
-    return steps[0].time if steps else float("inf")
+    return next(update.steps[0].time for update in admin.follow(job) if update.steps)
 
 
 def steps_per_s(admin: Client, job: str) -> float:
@@ -108,43 +112,42 @@ def until(condition: Callable[[], object]) -> None:
         time.sleep(0.5)
 
 
-def sweeps(flags: argparse.Namespace, researchers: int) -> Iterator[Row]:
-    """A newcomer submits once every researcher has a step, and some cells have ended or a minute is over."""
+def sweeps(flags: argparse.Namespace, researchers: int, limit_s: float) -> Iterator[Row]:
+    """A newcomer submits once every researcher has a step and a few cells have ended, or near the end."""
     simulated = simulated_an_hour()
     with local_cluster(None) as folder:
         admin, late = admin_of(folder), researcher(folder, "late")
         cells = submit_sweeps(folder, flags.cells, researchers)
         began = min(job.submitted for job in admin.queue())
-        newcomer, sent_at, paused = "", 0.0, set[str]()
+        newcomer, sent_at, ahead, paused = "", 0.0, 0, set[str]()
         while True:
             jobs = {job.id: job for job in admin.queue()}
             paused.update(key for key, job in jobs.items() if job.state == "paused")
             ended = sum(job.state in ("finished", "diverged") for job in jobs.values())
-            took_s = time.time() - began
-            if all(job.over for job in jobs.values()) or took_s > flags.limit_s:
-                break
-            if not newcomer and all(jobs[own[0]].step for own in cells) and (ended > 2 or took_s > 60):
-                sent_at, [newcomer] = time.time(), late.submit(cell(flags.cells))
+            took_s, stepless = time.time() - began, sum(not jobs[own[0]].step for own in cells)
+            if newcomer:
+                is_over = took_s > limit_s and time.time() - sent_at > NEWCOMER_S
+                if is_over or (newcomer in jobs and all(job.over for job in jobs.values())):
+                    break
+            elif (not stepless and ended > 2) or took_s > limit_s - NEWCOMER_S:
+                sent_at, ahead, [newcomer] = time.time(), stepless, late.submit(cell(flags.cells))
             time.sleep(1)
-        firsts = {key: first_step_at(admin, key) for key in jobs}
-    rate, last_first = 3600 * ended / took_s, max(firsts[own[0]] for own in cells)
+        firsts = {key: first_step_at(admin, key) if job.step else math.inf for key, job in jobs.items()}
+    rate, worth = 3600 * ended / took_s, sum(job.step / job.steps for job in jobs.values())
     said = f"{rate / simulated:.0%}: {rate:.0f} against {simulated:.0f}"
-    said += f". {ended} of {len(jobs)} ended in {took_s:.0f} s"
+    said += f", or {3600 * worth / took_s / simulated:.0%} with the steps of those under way"
+    said += f". {ended} of {len(jobs)} ended in {took_s:.0f} s, {len(paused)} paused"
     target = "67%" if researchers == 1 else "60%"
-    yield (
-        f"Cells an hour from {researchers}, as a share of simulate's",
-        f"{said}, {len(paused)} paused",
-        target,
-    )
+    yield f"Cells an hour from {researchers}, as a share of simulate's", said, target
     if researchers > 1:
+        last_first = max(firsts[own[0]] for own in cells)
         early = sum(firsts[key] < last_first for own in cells for key in own[1:])
-        yield "Later cells that had a step before somebody's first", f"{early}", "0"
-    if newcomer:
-        yield (
-            f"A newcomer's first step beside those of {researchers}",
-            f"{firsts[newcomer] - sent_at:.1f} s",
-            "10 s",
-        )
+        said = f"{early}. {researchers - stepless} of {researchers} had a step"
+        yield "Later cells that had a step before somebody's first", said, "0"
+    waited_s = firsts[newcomer] - sent_at
+    said = f"{waited_s:.1f} s" if waited_s < math.inf else f"Over {began + took_s - sent_at:.0f} s"
+    said += f", behind {ahead} who had no step yet" if ahead else ""
+    yield f"A newcomer's first step beside those of {researchers}", said, "10 s"
 
 
 def beside_the_main_job(flags: argparse.Namespace) -> Iterator[Row]:
@@ -155,7 +158,7 @@ def beside_the_main_job(flags: argparse.Namespace) -> Iterator[Row]:
         alone = steps_per_s(admin, main)
         submit_sweeps(folder, 2 * RESEARCHERS, RESEARCHERS)
         before, began, states = admin.job(main).step, time.monotonic(), Counter[str]()
-        while time.monotonic() - began < flags.limit_s / 4:
+        while time.monotonic() - began < flags.limit_s / 2:
             states[admin.job(main).state] += 1
             time.sleep(1)
         kept = (admin.job(main).step - before) / (time.monotonic() - began) / alone
@@ -211,7 +214,7 @@ def idle_machines(_: argparse.Namespace) -> Iterator[Row]:
 
 def listing(_: argparse.Namespace) -> Iterator[Row]:
     with local_cluster(None) as folder:
-        submit_sweeps(folder, 2000, RESEARCHERS)
+        submit_sweeps(folder, WAITING_JOBS, RESEARCHERS)
         url, token = admin_of(folder).machines()[0].url, (folder / "admin.token").read_text().strip()
         request = urllib.request.Request(
             f"{url}/api/jobs?ended=50", headers={"Authorization": f"Bearer {token}"}
@@ -240,14 +243,14 @@ def first_commit(_: argparse.Namespace) -> Iterator[Row]:
         for spec in MAIN.with_name("first.toml"), MAIN:
             began, sets = time.time(), "--set=storage.aggregates_mb=256"
             job = turncoat("submit", spec, sets, "--cluster", folder).stdout.split()[-1]
-            first = next(update.steps[0] for update in admin.follow(job) if update.steps)
-            yield f"From `submit {spec.name}` to its first commit", f"{first.time - began:.1f} s", "6 s"
+            took_s = first_step_at(admin, job) - began
+            yield f"From `submit {spec.name}` to its first commit", f"{took_s:.1f} s", "6 s"
             admin.cancel(job) if spec == MAIN else admin.wait(job)
 
 
 PARTS: dict[str, Callable[[argparse.Namespace], Iterator[Row]]] = {
-    "one": lambda flags: sweeps(flags, 1),
-    "forty": lambda flags: sweeps(flags, RESEARCHERS),
+    "one": lambda flags: sweeps(flags, 1, flags.limit_s),
+    "forty": lambda flags: sweeps(flags, RESEARCHERS, 2 * flags.limit_s),
     "main": beside_the_main_job,
     "idle": idle_machines,
     "listing": listing,
@@ -263,13 +266,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("parts", nargs="*", default=list(PARTS), help=", ".join(PARTS))
     parser.add_argument("--cells", type=int, default=80)
-    parser.add_argument("--limit-s", type=float, default=480.0, help="after which only the ended cells count")
+    parser.add_argument("--limit-s", type=float, default=90.0, help="for one sweep. Forty get twice that")
     flags = parser.parse_args()
     show([f"On {len(CORES)} cores", "Measured", "Target"])
     show(["---"] * 3)
     for part in flags.parts:
+        began = time.monotonic()
         for row in PARTS[part](flags):
             show(row)
+        print(f"{part} took {time.monotonic() - began:.0f} s", file=sys.stderr)
 
 
 if __name__ == "__main__":

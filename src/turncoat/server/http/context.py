@@ -8,6 +8,7 @@ import asyncio
 from functools import lru_cache, partial
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 
 from turncoat.launch.sandboxes import for_a_job
@@ -22,6 +23,7 @@ from turncoat.queue.job import Job, JobView
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.outlook import Forecasts, view_jobs
 from turncoat.queue.table import QueueTable
+from turncoat.server.http.shared_calls import SharedCalls
 from turncoat.server.http.waiting_views import WaitingViews
 
 OPEN_HISTORIES = 32
@@ -47,6 +49,7 @@ class Context:
         self.bundle_builder = BundleBuilder(partial(for_a_job, cluster.path, folder.parent))
         self._forecasts = Forecasts()
         self._waiting = WaitingViews(partial(view_jobs, cluster, table, forecasts=self._forecasts))
+        self._listings = SharedCalls[bytes]()
         self.archives = 0  # being sent
         self._ledger_of = lru_cache(OPEN_HISTORIES)(lambda run: Ledger(cluster, run, index))
         self._history_of = lru_cache(OPEN_HISTORIES)(lambda run: self._ledger_of(run).history())
@@ -64,11 +67,19 @@ class Context:
     def view_now(self, job: Job) -> JobView:
         return view_jobs(self.cluster, self.table, [job], self._forecasts)[0]
 
-    async def jobs(
-        self, submission: str | None = None, owner: str | None = None, ended: int | None = None
-    ) -> list[JobView]:
-        """Oldest first. `ended` keeps only that many of the jobs that have closed, the latest."""
-        return await asyncio.to_thread(self._list, submission, owner, ended)
+    async def jobs(self, submission: str | None = None) -> list[JobView]:
+        """Oldest first."""
+        return await asyncio.to_thread(self._list, submission, None, None)
+
+    async def listing(self, submission: str | None, owner: str | None, ended: int | None) -> bytes:
+        """As JSON. `ended` keeps only that many of the jobs that have closed, the latest."""
+
+        def encoded() -> bytes:
+            jobs = self._list(submission, owner, ended)
+            total = sum(job.phase != "deleting" for job in self.table.jobs.values())
+            return msgspec.json.encode({"jobs": jobs, "total": total})
+
+        return await self._listings.result((submission, owner, ended), encoded)
 
     def _list(self, submission: str | None, owner: str | None, ended: int | None) -> list[JobView]:
         kept = self.table.kept

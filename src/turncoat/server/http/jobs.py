@@ -45,10 +45,8 @@ class Position(Struct, forbid_unknown_fields=True):
 @routes.get("/api/jobs")
 async def list_jobs(request: web.Request) -> web.Response:
     context, filters = request.app[CONTEXT], read_query(request, Filters)
-    jobs = await context.jobs(filters.submission, filters.owner, filters.ended)
-    return answer(
-        {"jobs": jobs, "total": sum(job.phase != "deleting" for job in context.table.jobs.values())}
-    )
+    listing = await context.listing(filters.submission, filters.owner, filters.ended)
+    return web.Response(body=listing, content_type="application/json")
 
 
 @routes.get("/api/jobs/{id}")

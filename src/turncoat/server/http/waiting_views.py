@@ -9,6 +9,7 @@ from turncoat.queue.job import Job, JobView
 from turncoat.queue.kept import Kept
 
 SHARE, LONGEST_S = 0.05, 3.0  # of a core; for which views are kept
+OVERDUE_S = 10.0
 LONG_QUEUE = 200
 
 
@@ -21,8 +22,8 @@ class _Made(NamedTuple):
 class WaitingViews:
     """They last the longer the more they cost. In a short queue that is only while no job changes.
 
-    In a long one some job always does, so there it is while all waiting jobs have a view in their state. Nor
-    does a listing then wait for another that makes new ones.
+    In a long one some job always does, so there it is while all waiting jobs have a view in their state. New
+    ones are then made aside, and a listing waits for them only if the last are long overdue.
     """
 
     def __init__(self, view: Callable[[list[Job]], list[JobView]]) -> None:
@@ -30,18 +31,21 @@ class WaitingViews:
         self._made = _Made(Kept(), {}, 0.0)
 
     def of(self, kept: Kept) -> dict[str, JobView]:
-        jobs = [job for job in kept.live if job.waiting]
-        if not self._making.acquire(blocking=not self._serves(made := self._made, kept, jobs)):
+        jobs, made, now = [job for job in kept.live if job.waiting], self._made, time.monotonic()
+        if self._serves(made, kept, jobs) and now < made.until + OVERDUE_S:
+            if now >= made.until and not self._making.locked():
+                threading.Thread(target=self._renew, args=(kept, jobs), name="views", daemon=True).start()
             return made.views
-        try:
+        return self._renew(kept, jobs)
+
+    def _renew(self, kept: Kept, jobs: list[Job]) -> dict[str, JobView]:
+        with self._making:
             if time.monotonic() >= self._made.until or not self._serves(self._made, kept, jobs):
                 began_s = time.thread_time()
                 views = {view.id: view for view in self._view(jobs)}
                 lasts_s = min(LONGEST_S, (time.thread_time() - began_s) / SHARE)
                 self._made = _Made(kept, views, time.monotonic() + lasts_s)
             return self._made.views
-        finally:
-            self._making.release()
 
     @staticmethod
     def _serves(made: _Made, kept: Kept, jobs: list[Job]) -> bool:
