@@ -195,6 +195,16 @@ def test_forty_sweeps_at_once_pause_nothing_and_each_begins_before_any_goes_on(s
     assert max(firsts) <= min(seconds)
 
 
+@pytest.mark.parametrize(
+    ("light_users", "is_beside_small", "starts"), [(1, True, 1), (2, True, 0), (2, False, 1)]
+)
+def test_a_rush_of_light_users_does_not_crowd_small_jobs(light_users, is_beside_small, starts):
+    waiting = [task(str(k), f"r{k}", 6, is_small=True) for k in range(light_users)]
+    there = running("there", "ann", 6, worked_s=1, is_small=is_beside_small)
+    decided = fair.plan(waiting, [there], [], CLUSTER, {"ann": 0.01})
+    assert (len(decided.start), decided.pause) == (starts, {})
+
+
 def test_two_long_runs_share_equally_and_seldom_swap():
     world = World()
     first, second = world.submit("ann", 8, 40_000), world.submit("bob", 8, 40_000)

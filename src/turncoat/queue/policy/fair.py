@@ -6,7 +6,8 @@ newcomers the smallest job does. A newcomer's first job goes before all others, 
 researcher's own jobs go in order.
 
 Sharing a machine costs its jobs nothing but their turns on its cores, and a pause costs a restart. So a
-brief job may overbook its machines, and further if its owner is a light user. A job that
+brief job may overbook its machines, and further if its owner is a light user. In a *rush* of more light users
+than machines, small jobs do not crowd each other so: that would slow them all, and the nodes too. A job that
 still does not fit may *claim* the room of jobs that end soon, and of researchers who used over twice as
 much: nothing else starts in that room, and those jobs are paused once that pays. A small job is left to
 finish, and pauses nothing while another small one runs, whose room it will soon have. The factor makes turns
@@ -63,11 +64,11 @@ def plan(
     usage: Mapping[str, float],
 ) -> Decisions:
     """Decide one round. `waiting` is oldest first; `leaving` jobs were told to stop and still hold room."""
-    decided, round_ = Decisions(), _Round(running, leaving, capacity, usage)
-    rank = charge(usage, running, capacity, LOOKAHEAD_S)
+    decided, rank = Decisions(), charge(usage, running, capacity, LOOKAHEAD_S)
     lines = lines_of(waiting, capacity, decided.waits)
     place = {task.id: index for index, task in enumerate(waiting)}
     heads = [line[0] for line in lines.values()]
+    round_ = _Round(heads, running, leaving, capacity, usage)
     costs: dict[str, float] = {}
 
     def cost(task: ScheduledJob) -> float:
@@ -149,6 +150,7 @@ class _Round:
 
     def __init__(
         self,
+        heads: Sequence[ScheduledJob],
         running: Sequence[ScheduledJob],
         leaving: Sequence[ScheduledJob],
         capacity: Capacity,
@@ -160,6 +162,8 @@ class _Round:
         self._rivals = list(running)
         self._heaviest = max((usage.get(task.owner, 0.0) for task in running), default=0.0)
         self._has_small = any(task.is_small and not task.stuck for task in running)
+        light_users = sum(self._heaviest > self._threshold(task) for task in heads)
+        self._is_rush = light_users > len(capacity.memory_bytes) and all(task.is_small for task in running)
         self._claimed: set[int] = set()  # machines, which later jobs may not overbook
         self._hopeless: set[Hashable] = set()  # claims that have failed
 
@@ -208,7 +212,7 @@ class _Round:
     def _limits(self, task: ScheduledJob) -> dict[int, float]:
         cores, brief = self._capacity.cores, task.remaining_s <= BRIEF_S
         small = task.need.cores <= SMALL_LOAD * task.width * sum(cores) / len(cores)
-        light = self._heaviest > self._threshold(task)
+        light = self._heaviest > self._threshold(task) and not (self._is_rush and task.is_small)
         limit = LIGHT_LIMIT if light and (brief or small or task.is_small) else BRIEF_LIMIT if brief else 1.0
         load = task.need.cores * len(cores) / (task.width * sum(cores))
         if light and task.is_small and load <= EXTRA_LOAD:  # it need not wait for a heavier user's to end
