@@ -200,8 +200,9 @@ def test_forty_sweeps_at_once_pause_nothing_and_each_begins_before_any_goes_on(s
 )
 def test_a_rush_of_light_users_does_not_crowd_small_jobs(light_users, is_beside_small, starts):
     waiting = [task(str(k), f"r{k}", 6, is_small=True) for k in range(light_users)]
-    there = running("there", "ann", 6, worked_s=1, is_small=is_beside_small)
-    decided = fair.plan(waiting, [there], [], CLUSTER, {"ann": 0.01})
+    there = running("there", "ann", 5, worked_s=1, is_small=is_beside_small)
+    other = running("other", "ann", 1, worked_s=1, is_small=not is_beside_small)
+    decided = fair.plan(waiting, [there, other], [], CLUSTER, {"ann": 0.01})
     assert (len(decided.start), decided.pause) == (starts, {})
 
 

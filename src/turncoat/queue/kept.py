@@ -50,6 +50,10 @@ class Kept:
         return sorted((job for job in self.jobs.values() if job.live), key=place_in_line)
 
     @cached_property
+    def waiting(self) -> list[Job]:
+        return [job for job in self.live if job.waiting]
+
+    @cached_property
     def started(self) -> list[Job]:
         return [job for job in self.jobs.values() if job.started and job.live]
 

@@ -163,7 +163,8 @@ class _Round:
         self._heaviest = max((usage.get(task.owner, 0.0) for task in running), default=0.0)
         self._has_small = any(task.is_small and not task.stuck for task in running)
         light_users = sum(self._heaviest > self._threshold(task) for task in heads)
-        self._is_rush = light_users > len(capacity.memory_bytes) and all(task.is_small for task in running)
+        is_mostly_small = sum(task.need.cores if task.is_small else -task.need.cores for task in running) >= 0
+        self._is_rush = is_mostly_small and light_users > len(capacity.memory_bytes)
         self._claimed: set[int] = set()  # machines, which later jobs may not overbook
         self._hopeless: set[Hashable] = set()  # claims that have failed
 

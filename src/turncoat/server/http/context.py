@@ -8,7 +8,6 @@ import asyncio
 from functools import lru_cache, partial
 from pathlib import Path
 
-import msgspec
 from aiohttp import web
 
 from turncoat.launch.sandboxes import for_a_job
@@ -23,6 +22,7 @@ from turncoat.queue.job import Job, JobView
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.outlook import Forecasts, view_jobs
 from turncoat.queue.table import QueueTable
+from turncoat.server.http.listings import Filters, Listings
 from turncoat.server.http.shared_calls import SharedCalls
 from turncoat.server.http.waiting_views import WaitingViews
 
@@ -48,8 +48,8 @@ class Context:
         self.url = url_of(cluster, index)
         self.bundle_builder = BundleBuilder(partial(for_a_job, cluster.path, folder.parent))
         self._forecasts = Forecasts()
-        self._waiting = WaitingViews(partial(view_jobs, cluster, table, forecasts=self._forecasts))
-        self._listings = SharedCalls[bytes]()
+        waiting = WaitingViews(partial(view_jobs, cluster, table, forecasts=self._forecasts))
+        self._listings, self._shared = Listings(self.view_now, waiting), SharedCalls[bytes]()
         self.archives = 0  # being sent
         self._ledger_of = lru_cache(OPEN_HISTORIES)(lambda run: Ledger(cluster, run, index))
         self._history_of = lru_cache(OPEN_HISTORIES)(lambda run: self._ledger_of(run).history())
@@ -69,31 +69,10 @@ class Context:
 
     async def jobs(self, submission: str | None = None) -> list[JobView]:
         """Oldest first."""
-        return await asyncio.to_thread(self._list, submission, None, None)
+        return await asyncio.to_thread(self._listings.views, self.table.kept, Filters(submission=submission))
 
-    async def listing(self, submission: str | None, owner: str | None, ended: int | None) -> bytes:
-        """As JSON. `ended` keeps only that many of the jobs that have closed, the latest."""
-
-        def encoded() -> bytes:
-            jobs = self._list(submission, owner, ended)
-            total = sum(job.phase != "deleting" for job in self.table.jobs.values())
-            return msgspec.json.encode({"jobs": jobs, "total": total})
-
-        return await self._listings.result((submission, owner, ended), encoded)
-
-    def _list(self, submission: str | None, owner: str | None, ended: int | None) -> list[JobView]:
-        kept = self.table.kept
-        jobs = [
-            job
-            for job in kept.jobs.values()
-            if job.phase != "deleting" and submission in (None, job.submission) and owner in (None, job.owner)
-        ]
-        if ended is not None:
-            closed = sorted((job for job in jobs if not job.live), key=lambda job: -(job.ended or 0))
-            jobs = [job for job in jobs if job.live] + closed[:ended]
-        jobs.sort(key=lambda job: int(job.id))
-        waiting = self._waiting.of(kept) if any(job.waiting for job in jobs) else {}
-        return [waiting[job.id] if job.waiting else self.view_now(job) for job in jobs]
+    async def listing(self, filters: Filters) -> bytes:
+        return await self._shared.result(filters, lambda: self._listings.encoded(self.table.kept, filters))
 
     def ledger(self, job_id: str) -> Ledger:
         """Its calls block."""

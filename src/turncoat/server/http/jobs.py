@@ -21,6 +21,7 @@ from turncoat.queue.table import KEYS_AT_ONCE
 from turncoat.results.files import StepLine
 from turncoat.results.summary import step_line
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
+from turncoat.server.http.listings import Filters
 from turncoat.server.http.wire import answer, read_query
 
 MAX_STEPS = 500
@@ -31,12 +32,6 @@ POLL_S = 0.1
 routes = web.RouteTableDef()
 
 
-class Filters(Struct, forbid_unknown_fields=True):
-    owner: str | None = None
-    submission: str | None = None
-    ended: Annotated[int, Meta(ge=0)] | None = None
-
-
 class Position(Struct, forbid_unknown_fields=True):
     after: Annotated[int, Meta(ge=0)] = 0
     wait: Annotated[float, Meta(ge=0, le=MAX_WAIT_S)] = 0.0
@@ -45,7 +40,7 @@ class Position(Struct, forbid_unknown_fields=True):
 @routes.get("/api/jobs")
 async def list_jobs(request: web.Request) -> web.Response:
     context, filters = request.app[CONTEXT], read_query(request, Filters)
-    listing = await context.listing(filters.submission, filters.owner, filters.ended)
+    listing = await context.listing(filters)
     return web.Response(body=listing, content_type="application/json")
 
 

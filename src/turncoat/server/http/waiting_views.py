@@ -31,24 +31,26 @@ class WaitingViews:
         self._made = _Made(Kept(), {}, 0.0)
 
     def of(self, kept: Kept) -> dict[str, JobView]:
-        jobs, made, now = [job for job in kept.live if job.waiting], self._made, time.monotonic()
-        if self._serves(made, kept, jobs) and now < made.until + OVERDUE_S:
+        made, now = self._made, time.monotonic()
+        if self._serves(made, kept) and now < made.until + OVERDUE_S:
             if now >= made.until and not self._making.locked():
-                threading.Thread(target=self._renew, args=(kept, jobs), name="views", daemon=True).start()
+                threading.Thread(target=self._renew, args=(kept,), name="views", daemon=True).start()
             return made.views
-        return self._renew(kept, jobs)
+        return self._renew(kept)
 
-    def _renew(self, kept: Kept, jobs: list[Job]) -> dict[str, JobView]:
+    def _renew(self, kept: Kept) -> dict[str, JobView]:
         with self._making:
-            if time.monotonic() >= self._made.until or not self._serves(self._made, kept, jobs):
+            if time.monotonic() >= self._made.until or not self._serves(self._made, kept):
                 began_s = time.thread_time()
-                views = {view.id: view for view in self._view(jobs)}
+                views = {view.id: view for view in self._view(kept.waiting)}
                 lasts_s = min(LONGEST_S, (time.thread_time() - began_s) / SHARE)
                 self._made = _Made(kept, views, time.monotonic() + lasts_s)
             return self._made.views
 
     @staticmethod
-    def _serves(made: _Made, kept: Kept, jobs: list[Job]) -> bool:
-        if len(jobs) < LONG_QUEUE:
+    def _serves(made: _Made, kept: Kept) -> bool:
+        if len(jobs := kept.waiting) < LONG_QUEUE:
             return made.kept is kept and time.monotonic() < made.until
-        return all((view := made.views.get(job.id)) and view.state == job.phase for job in jobs)
+        return made.kept is kept or all(
+            (view := made.views.get(job.id)) and view.state == job.phase for job in jobs
+        )
