@@ -49,12 +49,42 @@ The first two were not timed apart.
 - **Watches were not built.** An event is cheap. But etcd's [guarantees](https://etcd.io/docs/v3.5/learning/api_guarantees/) let events come arbitrarily late, or never from an unhealthy member.
   These reads are also how nodes and scorers find a lost quorum, so a watch could only thin them out. An idle cluster of four takes 0.37 cores, of which the nodes' 20 reads a second are 0.06.
 - **Several steps in one commit were not built.** A cell's 300 transactions cost about 1.4 s, and each step's three files would still be synced. Steps of one commit would also share one time.
-- **A long listing.** With 2,000 waiting jobs and 40 dashboards on four saturated cores, a listing took 12 s: every change of any job made all views anew. They now outlast such changes, and it takes 4 s.
-  The node then gets a fifth of a core beside hundreds of workers. It would need a share of its own.
+- **The rest is flat.** A second look, with one cell on each of four machines, gave workers 28% of the processor time, hosts 23%, etcd 19%, nodes 15%, keepers 9%, scorers 3% and preparing 1%.
+  The cores were 97% busy, so no wait is left to remove. A start took about an eighth of a cell's time, and scoring and closing a twentieth. Samples of a host, a keeper, a node and a scorer showed nothing that would gain over a few percent. Nothing was changed there.
+
+## A rush
+
+A light user's small job may join a full machine, so that a newcomer need not wait. But 40 researchers who submit at once are all light, so twice as many cells ran, which ends none sooner.
+On four cores the nodes then missed their reports, and the scheduler's office moved about. Now small jobs get no such room while more light users wait than there are machines, unless most of the booked cores are larger jobs'.
+
+At first every running job had to be small. On slow cores eight cells still ran where four should have, probably as one had overrun. The second rule has only its test on given loads. **Its gain was not measured.**
+
+## A long listing
+
+With 2,000 waiting jobs and 40 dashboards on four saturated cores, a listing took 12 s: every change of any job made all views anew. Views that outlast such changes made that 4 s.
+The node gets only a fifth of a core there, and each listing went over all jobs six times and encoded them.
+
+| One or two windows of 20 s each | Median, s | p95 |
+| --- | --- | --- |
+| Before | 7.4 | 9.1 |
+| Those who ask at once share one listing, and new views are made aside | 6.3, 6.1 | 11.7, 10.9 |
+| ... and the first rule for a rush, with six or seven cells left from before | 4.7, 1.5 | 9.3, 8.2 |
+| ... with four cells | 1.0 | 2.4 |
+| ... and waiting jobs are encoded once for many listings, with six to eight cells | 1.1 | 5.6 |
+| For comparison, one job's view in place of the listing, with about four cells | 0.11 | 0.36 |
+
+These are of a shared computer whose hypervisor withheld up to a third of the time, and three more windows ended with status 503. They show a direction only.
+**Sharing alone gained little:** what counts most is how many workers the node competes with.
+
+- **A share of its own for the node** was not built. A session for the jobs' processes does nothing inside a cgroup. Nicer jobs would [lose to other programs](fair-share.md).
+- **Short turns for the node's threads** were tried once, from outside, and that window ended with status 503.
+- **Sharing the read of etcd** would double the time until a node without a quorum says so.
 
 ## The table
 
-One run of `bench/queue/cells.py`. Four groups of 8 cores ran its parts side by side, where `simulate` ended 1,377 cells an hour.
+`bench/queue/cells.py` first waited for 80 cells, or 480 s, and never ran to its end. Each part now ends by the clock, and also counts the steps of the cells under way.
+
+One run of its first version. Four groups of 8 cores ran its parts side by side, where `simulate` ended 1,377 cells an hour.
 
 | | 0.7.0 | Now |
 | --- | --- | --- |
