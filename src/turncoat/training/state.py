@@ -53,8 +53,10 @@ def place_statistics(state: Floats) -> None:
 
 def optimizer_overflows(state: Floats, bundle_folder: Path) -> bool:
     """Whether a parameter's slot is not finite. AdamW then leaves it finite, and trains it no more."""
-    size = sum(read_description(bundle_folder).sizes) or None
-    return not all(np.isfinite(slot[:size]).all() for slot in fixed_rows(state)[MODEL_ROW + 1 :])
+    unsound = (slot for slot in fixed_rows(state)[MODEL_ROW + 1 :] if not np.isfinite(slot).all())
+    return any(  # the padding does not count
+        not np.isfinite(slot[: sum(read_description(bundle_folder).sizes) or None]).all() for slot in unsound
+    )
 
 
 def _optimize(spec: Spec, step: int, before: Floats, after: Floats, bundle_folder: Path) -> None:
