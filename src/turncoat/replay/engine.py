@@ -39,6 +39,7 @@ from turncoat.spec.layout import Bytes, Floats, layout_in
 from turncoat.spec.memory import Buffer, most_extra_rows, state_from_log
 from turncoat.system.floats import make_usual
 from turncoat.training.arithmetic import VERSION, unlike
+from turncoat.training.harmless_probe import probe_apart
 from turncoat.training.probes import unlike_parts
 from turncoat.training.state import advance_state, initial_state, state_rows
 from turncoat.training.stored import read_description
@@ -187,12 +188,12 @@ class Engine:
     def task(self) -> Task:
         """The run's, provided that this machine gives the run's bits. Only for forks, such as the pool's."""
         with watched():
-            task = Task(self._bundle, self._manifest.files)
+            probe, task = probe_apart(self.spec, self._bundle), Task(self._bundle, self._manifest.files)
             for file in self._files:
                 if task.device:
                     task.device.share(*file)
             try:
-                probe = task.probe()
+                probe = probe or task.probe()
             except SpecError as error:  # of its device
                 raise CannotReproduce(f"cannot reproduce here: {error}".rstrip(".")) from error
             if probe != self._manifest.probe:

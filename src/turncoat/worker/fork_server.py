@@ -72,6 +72,7 @@ def _serve(
     for plugin in plugins:
         plugin.warm_up()
     arithmetic.pin()
+    from turncoat.training.harmless_probe import probe_apart
     from turncoat.training.task import Task
 
     reached("the fork server has loaded PyTorch")
@@ -80,12 +81,13 @@ def _serve(
         lenders = [plugin.load_for_workers(twice) for plugin, twice in plugins.items()]
         make_usual(floats_of_workers(plan.spec, bundle))
         unlike = unlike_parts(plan.probes, bundle, make_defense(plan.spec, bundle).root_size)
-        task = Task(bundle)
+        probe, task = probe_apart(plan.spec, bundle), Task(bundle)
         if task.device:
             task.device.share(plan.arena, arena.memory)
             task.device.share(plan.outboxes)
             task.device.listener = host.fileno()
-        refusal, defense = _why_refused(plan, task, unlike), make_defense(plan.spec, bundle, task.data_seed)
+        refusal = _why_refused(plan, task, probe, unlike)
+        defense = make_defense(plan.spec, bundle, task.data_seed)
     except PluginError as error:
         refusal = cannot_load(error)
     except SpecError as error:  # of its device
@@ -173,10 +175,10 @@ def _conduct(
     return make(script, task, bundle)
 
 
-def _why_refused(plan: ForkServerSetup, task: "Task", unlike: str) -> str:
+def _why_refused(plan: ForkServerSetup, task: "Task", probe: bytes | None, unlike: str) -> str:
     if plan.arithmetic > arithmetic.VERSION:
         return f"the run has arithmetic version {plan.arithmetic}, and this release has {arithmetic.VERSION}"
-    if (probe := task.probe()) != plan.probe:
+    if (probe := probe or task.probe()) != plan.probe:
         return (
             f"this machine's arithmetic differs: its probe gradient has hash {probe.hex()[:16]}, and the "
             f"run's has {plan.probe.hex()[:16]}. Compare its PyTorch build and processor with the others'"

@@ -97,7 +97,7 @@ def making_steps(bundle: Path, run: Path) -> None:
 
 @contextmanager
 def only_trying() -> Iterator[None]:
-    """For a call of a data plug-in's `load` that is made as a bundle is built, and does not fill it."""
+    """For a call whose files are not kept: a probe, or a data plug-in's `load` that fills no bundle."""
     token = is_only_tried.set(True)
     try:
         yield
@@ -207,7 +207,7 @@ def _view_in_check(watch: Watch, path: Path, role: Role) -> FrozenCopy:
 
 def _root_beside(bundle: Path, path: Path) -> Path:
     """What a plug-in writes as steps are made stays with the run. Jobs share the temporary folders."""
-    if _is_ours() and (_makes_steps(bundle) or sandbox.MARK in os.environ):
+    if _is_ours() and (_makes_steps(bundle) or sandbox.MARK in os.environ) and not is_only_tried.get():
         with suppress(OSError):
             return new_scratch(_runs_folder(bundle)[0] / SCRATCH, f"{path.parent.name}-")[0]
     return new_scratch(temporary_root())[0]
