@@ -36,7 +36,7 @@ from turncoat.results.files import (
     read_steps,
     read_summary,
 )
-from turncoat.results.summary import failed_to_repeat, never_struck
+from turncoat.results.summary import failed_to_repeat, meant_to_strike, never_struck
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.schema import AttackSpec, Column
 
@@ -112,7 +112,7 @@ class StoredRun:
     def attacks_never_struck(self) -> list[int]:
         """Up to 0.7.0 a summary tells only whether any did."""
         if self.summary and self.state == "finished" and not self.summary.strikes:
-            return list(range(len(self.spec.attack)))
+            return meant_to_strike(self.spec)
         return self.summary.attacks_never_struck if self.summary else []
 
     @property

@@ -101,6 +101,15 @@ def _counts_by_table(spec: Spec) -> bool:
     return bool(spec.attack) and "assumed_strikes" not in spec.flaws
 
 
+def meant_to_strike(spec: Spec) -> list[int]:
+    """The tables that ask for attackers. One that asks for none is a clean baseline."""
+    return [
+        index
+        for index, table in enumerate(spec.attack)
+        if table.count or table.share or table.ids or "same_as" in table.settings
+    ]
+
+
 def never_struck(spec: Spec, tables: Sequence[int]) -> str:
     names = [f"{spec.attack[index].name} (attack.{index})" for index in tables]
     return f"{' and '.join(names)} never struck"
@@ -285,9 +294,10 @@ def _idle_tables(spec: Spec, status: Status, metrics: Sequence[Metrics]) -> list
     struck = {index for step in metrics for index in step.attacks_struck or ()}
     return [
         index
-        for index, table in enumerate(spec.attack)
-        if index not in struck and (table.count or table.share or table.ids or "same_as" in table.settings)
-        if status.state == "finished" or (status.state == "diverged" and table.from_step > len(metrics) + 1)
+        for index in meant_to_strike(spec)
+        if index not in struck
+        if status.state == "finished"
+        or (status.state == "diverged" and spec.attack[index].from_step > len(metrics) + 1)
     ]
 
 
