@@ -41,7 +41,7 @@ def test_each_table_that_never_struck_is_named(tmp_path):
 
 def test_a_clean_baseline_is_no_attack_that_never_struck(tmp_path):
     run = simulated(tmp_path, attack=[{"name": "ipm", "count": 0}], steps=2)[0]
-    assert [row["caveat"] for row in read_csv(summary_files(gather([run]))["table.csv"])] == [""]
+    assert [row["attacks_never_struck"] for row in read_csv(summary_files(gather([run]))["runs.csv"])] == [""]
 
 
 def test_tables_mark_an_attack_that_never_struck_and_do_not_rank_it(tmp_path):
