@@ -284,6 +284,50 @@ but Errno 5 or 28 on a machine with a disk fault. It found neither, and all 13 p
 Two keepers' disks hung for 7 s. As they came back, one node answered "running" without a reason, 7.3 s after the last step's time and 0.1 s before the next. That is open.
 Eight steps of the plug-in jobs took 5.1 to 5.3 s, each with a conviction. That fits the [stall at a first dispute](../docs/known-issues.md), which is not fixed.
 
+## A whole pool, before 0.8.0
+
+A model tester who wrote none of the system built [one command](../checks/promises/README.md#a-whole-pool) for the whole check, and wrote its rules down before it saw a verdict.
+
+| Promised in | Held by |
+| --- | --- |
+| The brief and promises.md: Durable, Ordered, Fair, Bounded, Live, visible stalls | The seven rules, now for every job and not only the watched one |
+| promises.md: every step recomputes, and under `"wait"` no fault changes a bit | `verify` of every fetch, `simulate`, and branches |
+| cluster.md: a submission is queued once, a job has one ending, cancels, deletions and fetches | Every node's listing every 2 s, each submission sent twice, and a changed one under its key |
+| cluster.md and http.md: who may ask, which nodes answer, one scheduler, order, starts, spares and borrowing | The same listings, a stranger, and a revoked token |
+| keepers.md: old and empty disks, and a restart of all | All of the above after those faults, and the keepers' copies in the end |
+
+**Homes.** The checker took a worker's first machine for its home, so every worker that moved to a borrowed machine was away ever after. Asking the system's placement code would have
+made the checker trust it. Taking any move after a change for a planned one would have hidden late returns. So a home is where the worker ran most while just the job's machines ran workers.
+
+**The second checker** in tests/testers/records is gone, and its rules are in checks/promises/pool. Not moved are those for `--keep-days`, for lasting snapshots and for scripted faults on hosts, and a branch's equality
+with the job itself. Its load is gone too. That dealt joins, backups, five keepers and bad disks beside many jobs, with specs of more kinds. tests/testers/bad-disks deals the disks' faults to one job.
+
+### Three runs on ten robbed cores
+
+The hypervisor took 27 to 40% of these cores, and nodes, etcd and the clients used half of the rest. The main job made 0.2 to 0.5 steps a second, so it was cancelled or shortened, and **these times say little**.
+The load changed between the runs, since a rival that is brief or small starts beside a borrower, and gets no machine back. A start before them was stopped without a fault, since its job was too light to borrow.
+
+| | Seed 101, six machines, on a shared disk | Seed 102, in memory | Seed 103, in memory |
+| --- | --- | --- | --- |
+| Faults, jobs, steps; those of the main job | 19, 23, 1,997; 98 | 20, 31, 2,483; 17 | 20, 29, 2,232; 10 |
+| Cores busy, with what was stolen | 89% | 79% | 78% |
+| Durable, Ordered, Fair, Bounded, submissions, endings, tokens, starts, keepers, logs | Hold | Hold | Hold |
+| Fetches that verify; waiting jobs that equal `simulate` | All 22; all 7 | All 30; all 14 | All 29; all 12 |
+| Live | **Broken 26 times** | **13 times** | **11 times** |
+| ... its longest gap | 73 s, for all killed and two more faults | 27 s | 80 s, for all killed and two more faults |
+| Stalls are visible | Holds | **Broken twice**, at 5.2 and 5.8 s | **5 times**, at up to 8.6 s |
+| Answers that named a sound machine slow | **Up to 101** | **Up to 71** | **10** |
+| Other wrong answers | **Five 503s** while syncs took up to 2.6 s. **One false stall**, as a cut healed | None | None |
+
+The hidden stalls were the main job's, whose steps took 3 to 6 s, and a node waits for three of those. The machine that was blamed most ran for 8 to 35% of the time. Most long gaps were replays of momentum, of up to 58 s.
+
+| Found | Since |
+| --- | --- |
+| **A keeper's return cost the other two their quorum for 8 s.** It had lost power without a reset. Removing its old member held etcd's leader for 4 s, until the stream to it failed. Both sound keepers then restarted their etcd, 2 s after the leader was back | Open. It was seen once |
+| `delete` leaves the hosts' logs for a day, and the manual said "all that it stored" | The manual says so, and the rule allows it |
+| The checker took a stand-in for the home of a worker whose job had started during a fault | Such a start counts as a change of machines |
+| The checker recalled a cancelled job before it had closed, which made one of the 13 above. It also asked for the view and the files of one that never started | It waits, and expects those refusals |
+
 ## Smaller findings
 
 - `turncoat keepers` now and then said "restoring" of a healthy keeper in a live run, which is probably why 4 of 11 planned replacements of a
