@@ -46,4 +46,5 @@ if __name__ == "__main__":
         Extension(f"turncoat.system._{name}", [f"src/turncoat/system/c/{name}.c"])
         for name in ("file_calls", "preloaded")
     ]
-    setup(ext_modules=[*of_system, *(native_module(source.stem) for source in sorted(SOURCES.glob("*.c")))])
+    kernels = [native_module(source.stem) for source in sorted(SOURCES.glob("*.c"))]
+    setup(ext_modules=[*of_system, *kernels], options={"build_ext": {"parallel": True}})
