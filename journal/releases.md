@@ -23,6 +23,11 @@ minute. Now all but the newest are told to move to free ports first.
 The archive was meant to verify on any processor, as all but one run have native gradients. Asking what CI's processor
 would say showed that it did not: see the first row of [assumptions](assumptions.md).
 
+From 0.8.0 on it also has a sweep with its exported tables, a search, and a run whose 1,025 workers share slices. Among the
+simulations are a defense on `inputs` with a state and suspects, one that needs `env` and `outputs`, and FedAvg by epochs.
+The variable is set only while the archive is made, so `verify` and the resumed job must take it from the run. That archive
+comes from a Zen 5. It was checked with the kernels held to AVX2, and with MKL told that the processor is Intel's.
+
 ## Input that nobody had tried
 
 Worker frames, records and labels were fuzzed already. Fuzzing every other file that is read found five ways to a

@@ -1,6 +1,6 @@
-"""Stores tiny runs and a queue with a release's own code, for every later version to open.
+"""Stores tiny runs, queues, a sweep and a search with a release's own code, for every later version to open.
 
-    PYTHONPATH=THAT_RELEASE/src python tests/releases/make.py tests/releases/VERSION.tar.xz
+    python -m tests.releases.make tests/releases/VERSION.tar.xz
 
 `said.json` in the archive has what the release itself said of them. The keys in it guard nothing.
 """
@@ -12,13 +12,14 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import contextmanager
+from contextlib import chdir, contextmanager
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import tomli_w
 
+from tests.releases import many_workers
 from turncoat import Client, Experiment, Run, Runs
 from turncoat.launch import local
 from turncoat.ledger import cluster
@@ -87,7 +88,32 @@ def defend(rows, step, state):
     state["last"] = (np.float32(step), {step})
     return FACTOR / state["seen"].most_common(1)[0][1] * np.median(rows, axis=0)
 """
+TRUSTING = """
+import numpy as np
+
+def defend(inputs, workers, examples, state, report, fade=0.5):
+    for worker, distance in zip(workers, inputs.distances(inputs.mean())):
+        state[worker] = fade * state.get(worker, 0.0) + distance
+    scores = np.array([state[worker] for worker in workers])
+    flagged = scores > np.median(scores)
+    report(scores=scores, flagged=flagged)
+    return inputs.select(~flagged).mean(examples[~flagged])
+"""
+FADING = """
+import os
+from pathlib import Path
+
+import trusting
+
+def defend(inputs, workers, examples, state, report, step):
+    Path("logs", "last").write_text(str(step))
+    return trusting.defend(inputs, workers, examples, state, report, float(os.environ["TRUST_FADE"]))
+"""
+VARIABLES = {"TRUST_FADE": "0.75"}  # set only while the archive is made, so the runs must supply them
+WITH_VARIABLES = {"env": [*VARIABLES], "outputs": ["logs"]}
 FILES = {
+    "trusting.py": TRUSTING,
+    "fading.py": FADING,
     "late_liar.py": LATE_LIAR,
     "heavy_ball.py": HEAVY_BALL,
     "shrinking.py": SHRINKING,
@@ -101,6 +127,7 @@ FILES = {
 }
 OWN_STEP = {"file": WORKER_PLUGIN.name, "slots": 1, "share": 0.25}
 FEDAVG = {"local_steps": 2, "participation": 0.5}
+EPOCHS = {"local_epochs": 2, "local_rate": 0.05, "participation": 0.5, "proximal": 0.1}
 SPEC = {
     "workers": 16,
     "steps": 12,
@@ -170,6 +197,13 @@ CASES = [  # a defense, an attack, and what else differs
     ("mean", "backdoor", {"worker": FEDAVG, "metric": [{"name": "accuracy_by_class"}]}),
     ("centered_clip", "alie", {"worker": OWN_STEP | {"clip": 1, "noise": 0.01}}),
     ({"file": "tallying.py"}, "ipm", {}),  # from 0.7.0 on; dates, a link, a variable and a state with types
+    ({"file": "trusting.py"}, "sign_flip", {}),  # from 0.8.0 on; on `inputs`, with a state and suspects
+    ({"file": "fading.py"}, "alie", WITH_VARIABLES | {"secrets": ["TRUST_TOKEN"]}),
+    ("mean", "dba", {"defense.weights": "examples", "worker": EPOCHS, "attack.0.always_drawn": True}),
+    ("rlr", "neurotoxin", {"worker": EPOCHS | {"local_optimizer": "adamw"}, "defense.f": "attackers"}),
+    ("flame", "backdoor", {"worker": FEDAVG}),
+    ("fldetector", "ipm", {"defense.window": 2, "defense.from_step": 4}),
+    ("norm_clip", "min_max", {"defense.before": ["nnm"]}),
 ]
 BRANCHES = [0, CASES.index(("foolsgold", "label_flip", {}))]  # with a schedule, and with a memory
 BRANCH_AT = 4
@@ -184,14 +218,24 @@ DOZES = {"action": "pause", "target": "worker", "step": 1, "every": 1, "seconds"
 LONG_JOB = ODD_JOBS[0] | {"steps": 220, "fault": [DOZES | {"to_step": 100}]}
 RIVAL_JOB = ODD_JOBS[0] | {"steps": 30, "fault": [DOZES]}
 FEDERATED_JOB = KEYED | {
+    **WITH_VARIABLES,
     "workers": 8,
     "steps": 30,
-    "files": ["factors"],
-    "defense": {"file": "shrinking.py"},
+    "defense": {"file": "fading.py"},
     "worker": OWN_STEP | FEDAVG,
     "storage": KEYED["storage"] | {"ended_mb": 0},
 }
 ALL_NAP = {"action": "pause", "target": "worker", "count": 8, "step": STOP_AT + 2, "seconds": 10}
+SMALL = {key: SPEC[key] for key in ("model", "data")} | {
+    "workers": 8,
+    "steps": 4,
+    "audit": {"peers": 3, "spot": 2, "expel": False, "key": "stored"},
+    "attack": [{"name": "ipm", "count": 2, "factor": 10}],
+}
+GRIDS = {
+    "sweep": SMALL | {"sweep": {"seed": [1, 2], "defense": ["mean", "krum"]}},
+    "search": SMALL | {"search": {"worst": {"attack.0.factor": [1, 20]}, "runs": 3}},
+}
 
 
 def write_inputs():
@@ -237,11 +281,18 @@ def store_simulations():
     extended = {}
     for index, (_, _, more) in enumerate(CASES):
         run = experiment_of(index).simulate(f"simulated/{index}", cores=2)
-        if not uses_autograd(run.spec) and "schedule" not in more.get("optimizer", {}):
+        if not (uses_autograd(run.spec) or run.spec.env) and "schedule" not in more.get("optimizer", {}):
             extended[index] = extend(index, shutil.copytree(f"simulated/{index}", f"unstopped/{index}"))
     for index in BRANCHES:
         experiment_of(index).simulate(f"branches/{index}", cores=2, start=(f"simulated/{index}", BRANCH_AT))
     return extended
+
+
+def store_grids():
+    for command, tables in GRIDS.items():
+        Path(f"{command}.toml").write_text(tomli_w.dumps(tables))
+        flags = [f"{command}.toml", "--out", command, *["--export"] * (command == "sweep")]
+        subprocess.run([sys.executable, "-m", "turncoat", command, *flags], check=True)
 
 
 def use_ports(name):
@@ -359,9 +410,14 @@ def store_joined_queue():
 
 def main():
     archive = Path(sys.argv[1]).absolute()
+    os.environ.update(VARIABLES)
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
         write_inputs()
+        store_grids()
+        Path("many").mkdir()
+        with chdir("many"):
+            many_workers.write()
         said = {
             "joined": store_joined_queue(),
             "paused": store_paused_queue(),
@@ -380,6 +436,8 @@ def main():
             str(run.folder.relative_to(scratch)): msgspec.to_builtins(run.summary) for run in runs
         }
         Path("said.json").write_text(json.dumps(said))
+        for log in Path().glob("*/machines/*/etcd/member/wal/*"):  # or every test would write out its zeros
+            subprocess.run(["fallocate", "--dig-holes", log], check=True)
         pack = ["tar", "--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--sort=name"]
         logs = ["--exclude=*.log", "--exclude=__pycache__"]  # which name the paths of this computer
         subprocess.run([*pack, *logs, "-I", "xz -9e", "-cf", archive, "."], check=True)

@@ -27,12 +27,17 @@ def extend(folder, base=Path()):
     return Experiment(base, **SPEC).set(steps=2).simulate(folder, cores=2).summary.model_hash
 
 
+def write():
+    y = np.arange(1500) % 4
+    np.savez("blobs.npz", x=(np.eye(4)[y] + np.arange(1500)[:, None] % 7).astype("f4"), y=y)
+    Experiment(**SPEC).simulate("stored", cores=2)
+    Path("extended").write_text(extend(shutil.copytree("stored", "unstopped")))
+    shutil.rmtree("unstopped")
+
+
 def store(archive):
     with tempfile.TemporaryDirectory() as folder, chdir(folder):
-        y = np.arange(1500) % 4
-        np.savez("blobs.npz", x=(np.eye(4)[y] + np.arange(1500)[:, None] % 7).astype("f4"), y=y)
-        Experiment(**SPEC).simulate("stored", cores=2)
-        Path("extended").write_text(extend(shutil.copytree("stored", "unstopped")))
+        write()
         subprocess.run(["tar", "-cJf", archive, "blobs.npz", "stored", "extended"], check=True)
 
 

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 import turncoat
 from tests.command import Experiment
 from tests.makers import as_other_maker, is_intel
+from tests.releases import many_workers
 from tests.releases.make import CASES, FIRST_JOB, SPEC, STOP_AT, extend, joined, uses_autograd
 from tests.support import eventually
 from turncoat import Client, Run, Runs
@@ -33,6 +34,7 @@ from turncoat.training.probes import ROOT, unlike_parts
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 SINCE_0_4 = [archive for archive in ARCHIVES if archive.name >= "0.4.0"]
 SINCE_0_6 = [archive for archive in ARCHIVES if archive.name >= "0.6.0"]
+SINCE_0_8 = [archive for archive in ARCHIVES if archive.name >= "0.8.0"]
 PARTS = 4  # of one release's runs, for as many processes
 
 
@@ -149,6 +151,40 @@ def test_stored_runs_give_their_models_and_a_report(release):
     assert "winsorized_mean" in runs.report(release.folder / "report.html").read_text()
     thinned = Run(release.folder / "finished").state_dict(step=3)
     assert [tuple(each.shape) for each in thinned.values()] == [(8, 32), (8,), (4, 8), (4,)]
+
+
+@pytest.mark.parametrize("release", SINCE_0_8, indirect=True, ids=lambda archive: archive.name)
+def test_stored_suspects_open(release):
+    index = CASES.index(({"file": "trusting.py"}, "sign_flip", {}))
+    run = Run(release.folder / "simulated" / str(index))
+    by_step = run.suspicion.groupby("step").flagged
+    assert list(by_step.size()) == [SPEC["workers"]] * run.summary.steps
+    assert list(by_step.sum()) == [SPEC["workers"] // 2] * run.summary.steps
+
+
+@pytest.mark.parametrize("release", SINCE_0_8, indirect=True, ids=lambda archive: archive.name)
+def test_a_stored_run_whose_workers_share_slices_verifies_and_goes_on(release):
+    folder = release.folder / "many"
+    assert read_manifest(folder / "stored" / "bundle")[0].layout.slices < many_workers.SPEC["workers"]
+    assert Run(folder / "stored").verify()
+    assert many_workers.extend(folder / "stored", folder) == (folder / "extended").read_text()
+
+
+@pytest.mark.parametrize("release", SINCE_0_8, indirect=True, ids=lambda archive: archive.name)
+def test_a_stored_sweep_verifies_down_to_its_tables(release):
+    sweep = release.stored("sweep")
+    said = sweep.turncoat("verify", sweep.out, "--cores", 2)
+    assert "export: its tables follow from" in said and "report.html: its tables follow from" in said
+
+
+@pytest.mark.parametrize("release", SINCE_0_8, indirect=True, ids=lambda archive: archive.name)
+def test_a_stored_search_verifies_and_gives_its_answer_again_from_its_runs(release):
+    search = release.stored("search")
+    found, runs = search.read("search"), set(search.out.glob("runs/*/bundle"))
+    search.turncoat("verify", search.out, "--cores", 2)
+    search.turncoat("search", release.folder / "search.toml", "--out", search.out, "--cores", 2)
+    assert found.items() <= search.read("search").items()
+    assert set(search.out.glob("runs/*/bundle")) == runs
 
 
 @pytest.mark.cluster
