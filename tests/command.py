@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import uuid
@@ -14,6 +15,11 @@ from tests.support import PATIENCE_S, alive, eventually
 MARK = "TURNCOAT_TEST_MARK"  # inherited by everything that a command starts
 LOGS = ("status.json", "events.jsonl", "keeper.log", "host.log")
 COMMAND = [sys.executable, "-P", "-m", "turncoat"]
+
+
+def without_waits(printed):
+    """A command prints these lines only if the computer is slow."""
+    return re.sub(r"(?m)^(checking|comparing|storing|loading|scoring|replaying) .* \([\d:]+\)\n", "", printed)
 
 
 class Experiment:
@@ -34,7 +40,7 @@ class Experiment:
         self._environment["PYTHONPATH"] = str(site)
 
     def turncoat(self, *arguments, code=0):
-        """Run one command to its end, and return all that it printed."""
+        """Run one command to its end, and return all that it printed but for what it waited for."""
         done = subprocess.run(
             [*COMMAND, *map(str, arguments)],
             env=self._environment,
@@ -44,7 +50,7 @@ class Experiment:
             timeout=2 * PATIENCE_S,
         )
         assert done.returncode == code, done.stdout + self.logs()
-        return done.stdout
+        return without_waits(done.stdout)
 
     def run(self, *flags, code=0):
         return self.turncoat("run", self.spec, "--out", self.out, *self._sized(flags), code=code)

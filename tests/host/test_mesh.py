@@ -138,18 +138,20 @@ def test_hosts_that_were_told_wrong_ports_link_once_either_learns_the_right_one(
 @pytest.fixture
 def twins(monkeypatch):
     """The two sockets of each lane that comes in. No lane is given up, however long one of them is deaf."""
-    found, attach = [], Mesh._attach
+    found, own, attach, begin = {}, [], Mesh._attach, Mesh.start
 
     def note(self, peer, kind, channels):
-        if kind >= INCOMING:
-            found.append([stack.enter_context(channel.socket.dup()) for channel in channels])
+        """The hosts of earlier tests live on, and any host may call again if its first call was slow."""
+        if kind >= INCOMING and self in own:
+            found[self, peer, kind] = [stack.enter_context(channel.socket.dup()) for channel in channels]
         return attach(self, peer, kind, channels)
 
+    monkeypatch.setattr(Mesh, "start", lambda self, *given: own.append(self) or begin(self, *given))
     monkeypatch.setattr(Mesh, "_attach", note)
     monkeypatch.setattr(mesh, "UNACKNOWLEDGED_MS", 0)
     monkeypatch.setattr(mesh, "PATIENCE_US", 0)
     with contextlib.ExitStack() as stack:
-        yield found
+        yield found.values()
 
 
 def deafen(twins, which):
