@@ -41,7 +41,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [checked-frames](checked-frames.md) | Where is a vector between hosts checked, and what follows if it is spoilt? |
 | [switchboard](switchboard.md) | What do a step's requests cost a host and its workers, and how is a flood kept from slowing it? |
 | [baseline-figures](baseline-figures.md) | What did 0.3.3 measure, before that data plane? |
-| [earlier-figures](earlier-figures.md) | What did 0.4.0 and 0.5.0 measure? |
+| [earlier-figures](earlier-figures.md) | What did 0.4.0 to 0.6.0 measure? |
 | [participation](participation.md) | How are a few workers drawn for a step, and what if they yield no quorum? |
 | [step-times](step-times.md) | How do the hosts' phases reach a page, a report and `fetch`? |
 | [slice-owners](slice-owners.md) | What can an owner check when pieces do not travel? |

@@ -28,7 +28,7 @@ Not timed alone: the lab's measurements and the hosts' second computations now r
 
 ## On 32 idle cores
 
-Steps a second, three turns for each pair, on Zen 3 unless the first pair's was Zen 4. Different pairs had different computers. [The figures](../docs/figures.md) have the result against 0.5.0.
+Steps a second, three turns for each pair, on Zen 3 unless the first pair's was Zen 4. Different pairs had different computers. [The figures](earlier-figures.md#060-against-050) have the result against 0.5.0.
 
 | Change | One host: before | After | Four hosts: before | After |
 | --- | --- | --- | --- | --- |

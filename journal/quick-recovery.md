@@ -63,7 +63,7 @@ With one of 16 machines away, four of the others hold five of the 64 stripes, an
 
 ## With four rounds
 
-One run of each on c21f8fc, on 16 Zen 3 machines, read from the hosts' lines about late steps. [The figures](../docs/figures.md#on-real-machines) have the totals. No log had a traceback.
+One run of each on c21f8fc, on 16 Zen 3 machines, read from the hosts' lines about late steps. [The figures](earlier-figures.md#060-on-real-machines) have the totals. No log had a traceback.
 
 - **The main job's loss** costs 0.55 to 0.84 s, beside a calm step of 0.14. The new attempt comes 0.22 to 0.32 s after the last commit, or 0.50 with a new leader. In the three losses that were read its step is built about 0.3 s later,
   but reported only after the next step's crafting, which adds 0.2. Workers were out for three steps, and for two when the leader was lost.
