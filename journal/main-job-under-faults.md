@@ -141,3 +141,162 @@ The leader's fault comes first, just after the leader is looked up.
 | 18,000 | The leader killed; a keeper's power loss with its link down; a pause; a keeper that cannot hear; a power loss |
 
 The same three count as disabling. Afterwards several machines fetch the run, and each has 12 minutes for the chain and for the steps around the faults in one range.
+
+### The outcome
+
+The job ran once, on 19422acf, and finished all 20,000 steps. **It lost and changed nothing, and admitted 99.925% of honest inputs. It missed the other three targets, and broke one of the seven rules.**
+
+The machines were virtual Zen 4, where 0.6.0 had Zen 5, so the two runs do not compare well. Hypervisors stole 5 to 16% of a machine's time (median 10%), and 25 to 70% in its worst minute.
+Plain sockets took 8 ms for an empty round and 56 for 9 MB before the job, and 6 and 44 after it.
+
+| | Target | 0.8.0 | 0.6.0 |
+| --- | --- | --- | --- |
+| Minutes | 45 | 69.1: **missed** | 61.1 |
+| p99 step, s | 0.35 | 0.58: **missed** | 0.52 |
+| Honest inputs admitted | 99.9% | 99.925% | 99.82% |
+| A machine's memory in the second and the last tenth, GiB | Within 10% | 2.92 and 3.30, or 13% more: **missed** | 2.5 to 2.9, and 2.6 to 3.3 |
+
+| | Steps | Minutes | Median, mean, p99 and longest step, in seconds | Honest inputs admitted |
+| --- | --- | --- | --- | --- |
+| The whole job | 20,000 | 69.1 | 0.181, 0.207, 0.58, 27.2 | 99.925% |
+| Calm | 14,385 | 47.3 | 0.178, 0.197, 0.49, 1.4 | All but 9 inputs of one step |
+| In a fault, or 20 s after | 5,614 | 21.8 | 0.190, 0.233, 0.88, 27.2 | 99.73% |
+| ... that was not disabling | 5,484 | 20.3 | 0.189, 0.222, 0.84, 7.6 | 99.76% |
+| A power loss in every 15 s | 509 | 2.0 | 0.188, 0.236, 0.99, 2.0 | 99.55% |
+
+At its calm pace the job would need 66 minutes, so again the faults are not the reason. The two minutes of power losses had 75% of the speed of the two before, and 106% of two after.
+
+The final accuracy is 82.07%. Exactly the 128 attackers were convicted, by step 36. No step lay further than 31% of its bound, none was misseen, and 261 count as `attack_delivered = false`.
+All 193 small jobs finished, and no log has a traceback.
+
+The machines' mean memory in each tenth was 2.65, 2.92, 2.95, 2.86, 2.72, 3.01, 3.13, 3.17, 3.34 and 3.30 GiB. It fell when all lost power, in the fifth. Several machines took 0.4 to 0.5 GiB more
+around the cuts of the eighth, and kept it. What holds that memory was not found out.
+
+### Live is broken, by late returns
+
+Complete record, Durable, Ordered, Fair, Bounded and Stalls are visible all hold, over 449,000 announcements and 19.4 million adoptions. No gap between commits was too long.
+**But Live counts 26 of 42 returns as later than 10 s**, by up to 983 s. That clause was added after the run of 0.6.0, which counted 35 such returns of 54.
+
+The clause follows every worker that leaves home between one fault and the next. Here 99% of the answers named a slow machine, so that includes the workers of machines that no fault struck.
+This count was made after the verdict, and does not replace it. It follows only the struck machines' own workers:
+
+| Of the 26 | |
+| --- | --- |
+| 20 | The struck machine had its workers back within 9 s. Those who were away belonged to others |
+| 3 | The struck machine was named slow in nearly all answers, and its workers ran elsewhere for 34, 396 and 469 s |
+| 1 | After an empty disk, 15.6 s. The host had caught up after 1.1 s, and took 10 more to fetch its workers' momentum |
+| 1 | After the leader's slow link, 15.3 s, in a third of which it was named slow |
+| 1 | After a power loss, 13.6 s. **One worker's inputs were left out for 20 s:** a replay of one momentum was given up, and the next took 6.6 s |
+
+So 36 of 42 machines were back within 10 s. On machines that are robbed all the time, the checker cannot tell a late return from relief.
+
+| Fault | Count | Its longest gap, in seconds |
+| --- | --- | --- |
+| A pause | 5 | 0.68 to 1.37 |
+| A kill | 5 | 0.62 to 1.56 |
+| A machine cut off | 3 | 0.68 to 1.19 |
+| ... one way; four machines so | 6; 1 | 0.42 to 1.51; 2.32 |
+| A power loss, two with the link down | 7 | 0.75 to 1.61 |
+| ... one in every 15 s | 8 | 0.71 to 1.99 |
+| ... and an empty disk; a keeper's empty disk; a keeper's disk of 11,200 steps before; a new machine for a keeper | 4 | 1.12; 1.10; 1.49; 1.19 |
+| A link of 200 Mbit/s; one that loses 5% | 1; 1 | 0.93; 1.04 |
+| **The leader's link at 200 Mbit/s** | 1 | **7.58** |
+| Two keepers and one more cut off for 12 s; 8 from 8 for 5 s | 2 | 14.2; 8.2. A commit came 1.8 and 2.8 s after the heal |
+| All machines lose power for 12 s, six steps after a momentum checkpoint | 1 | 27.2. A commit came 14.6 s after the power |
+
+Eight of the 42 gaps were over 1.5 s. **The leader's slow link held up three steps for 7.3, 7.6 and 2.7 s,** and was named only after 17 s. Until then the stall's reasons named other machines, the lab,
+and once a slow plug-in, of which this job has none. The leader lost and regained links, and began attempt after attempt. The run of 0.6.0 never dealt that fault.
+
+### What went otherwise
+
+- **Keeper 13 was not ready at any look for 8 minutes,** and had logged `catching up` for 15. Its hypervisor stole 70% of its time, and it lacked a third of the recent steps' files. The other two carried the job.
+  No other keeper's disk may be replaced in that state. So it lost power after step 12,930, and a new machine with an empty disk took its place 98 s later. That is a 45th fault, and it removed the most robbed machine. Its mirror was saved.
+- The old and the empty disk therefore came later, after steps 14,331 and 14,949. Each of the three keepers was found ready at most 200 s after its start, and all were at the end.
+- The loss of all waited 55 s longer than planned, to meet the momentum checkpoint. The batch from 13,000 began at 13,540, after the new machine.
+- All seven faults that were meant for the leader hit it, and so did four others.
+
+### What `verify` reached
+
+Ten machines fetched the run's 5.5 GB at once, in 2 to 4.5 minutes. Nine verified it, and all found the chain of 20,000 records, every stored file and the results sound.
+They named step 1, step 20,000, and the two steps on either side of each fault's start and end. Four ended in time, and five were stopped after 12 minutes. No step differed.
+
+| From the momentum checkpoint of | Named steps that were reached and match bit for bit | The last of them |
+| --- | --- | --- |
+| 0 | 49 of 89 | 1,365 |
+| 4,000 | 64 of 64 | 5,997 |
+| 8,000, which the loss of all had struck | 36 of 68 | 8,553 |
+| 12,000 | 48 of 85 | 14,353 |
+| 16,000 | 36 of 41 | 18,093 |
+
+That is 233 of 347. **Step 20,000 was not reached,** nor were the two disabling cuts, the leader's slow link and keeper 15's empty disk.
+
+### Where its time went
+
+| | Minutes | ms a step | How it was counted |
+| --- | --- | --- | --- |
+| **The run** | **69** | 207 on average | From `submit`, 4.6 s before the first commit |
+| **The limit** | **16** | 48 | [As before](where-the-time-goes.md#all-20000-steps) |
+| The same with plain sockets | 25 to 31 | 76 to 92 | The 20 of computing, 9 MB, and two more rounds |
+
+`bench/phases.py` made the tables, faults included.
+
+19219 of 19990 steps, on 11.1 machines on average.
+A host sent 11.5 MB in the median step, and 11.7 on average.
+
+| Median step, ms since the first host asked | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- |
+| Asks for inputs | 4 | 9 | 17 | 7 |
+| Has its own inputs | 10 | 23 | 45 | 18 |
+| Round 1: table | 56 | 59 | 62 | 3 |
+| Round 2: 3 sums | 103 | 107 | 113 | 4 |
+| Round 3: 2 joins | 140 | 143 | 147 | 3 |
+| Has the seal | 178 | 181 | 188 | 4 |
+| Has the next state | 179 | 184 | 194 | 7 |
+| Has the record | 396 | 399 | 404 | 3 |
+| Commit | 460 | 463 | 469 | 4 |
+
+| Request, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| A worker's input | 2 | 41 |
+| From the record to the commit | 58 | 204 |
+| The last frame of round 1, from queued to taken | 5 | 23 |
+| The last frame of round 2, from queued to taken | 19 | 66 |
+| The last frame of round 3, from queued to taken | 13 | 45 |
+
+| What a host's step waits on, up to the 90% | Mean ms | Share |
+| --- | --- | --- |
+| Computing: its workers' inputs | 10 | 5% |
+| Computing: the host, beside a round or unpacking it | 4 | 2% |
+| Computing: the host, until it has sent round 1 | 2 | 1% |
+| Computing: the host, until it has sent round 2 | 15 | 8% |
+| Computing: the host, until it has sent round 3 | 9 | 5% |
+| Computing: the host, until the next state | 2 | 1% |
+| Sending: round 1 is on the links | 13 | 7% |
+| Sending: round 2 is on the links | 21 | 11% |
+| Sending: round 3 is on the links | 17 | 9% |
+| Waiting: a peer has yet to send round 1 | 33 | 17% |
+| Waiting: a peer has yet to send round 2 | 9 | 5% |
+| Waiting: a peer has yet to send round 3 | 14 | 7% |
+| Waiting: for the leader's seal | 40 | 21% |
+
+| The cores' time | user | system | disk | steal | idle |
+| --- | --- | --- | --- | --- | --- |
+|  | 21.6% | 12.6% | 0.3% | 7.2% | 58.3% |
+
+| Why the last to send was last | Rounds |
+| --- | --- |
+| A slower machine: its cores were withheld | 43% |
+| Its own computing took longer | 27% |
+| Waiting: it got the round before late | 21% |
+| More work: it sends more | 5% |
+| More work: it leads | 4% |
+
+| Machine | Was last | Its cores' time withheld |
+| --- | --- | --- |
+| 0 | 16% | 6% |
+| 14 | 10% | 7% |
+| 15 | 9% | 6% |
+| 1 | 8% | 13% |
+
+**Relief kept 5 of the 16 machines out on average,** where [short runs](planned-moves.md#the-tail-without-faults) of 126 to 151 ms lost half of one. The rest sent more, and frames travelled for 27% of a step against 18% there.
+Hosts waited for the last sender for 29%, and for the seal for 21%. Whether less relief would be quicker was not tried.
