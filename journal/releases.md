@@ -41,3 +41,38 @@ name their cause: a no-break space in TOML, and a table that is empty or has onl
 
 Reading the reports' code found a wrong answer that no variant would: runs were told apart by their data's path, so runs
 from before and after an edit of the file were averaged as seeds.
+
+## The checks of 0.8.0
+
+| Check | Outcome |
+| --- | --- |
+| The README's first command in a fresh clone | It finishes, and convicts the 8 attackers |
+| A wheel built from the sdist, in a new environment | A run with two plug-ins verifies, a job finishes, and the dashboard's page, scripts and style are served |
+| The same from a git URL | Two runs verify. The one with plug-ins has the wheel's model hash |
+| A cluster of 0.7.0 with one job running and five waiting, three of them with plug-ins | All finish after the upgrade and verify, but for the case below |
+| A simulation and an exported sweep of 0.7.0 | The sweep verifies, gives a report, packs, and resumes with no new cell. The simulation is the case below |
+
+Two of those jobs read an environment variable, which the first try unset at the upgrade. Both went on with the default, so the running one
+no longer verified. 0.7.0 stored only the value's hash, and compared it only as it built the bundle. With the variable left on the nodes, both reach
+the model of 0.7.0's `simulate` and verify. `verify` of such a simulation asks for the variable, under either release.
+
+`./set-up` spent most of its time compiling C and Python on one core. It now does both on all, and leaves as many `.pyc` files.
+Leaving those out was no option: a process that may not write them would compile PyTorch again at each start. The gain was not timed on a quiet computer.
+
+### The scripts of earlier bugs
+
+Of 298 scripts, 191 found the product right and none showed its bug. 15 had no verdict, and **92 were not run**, for lack of time.
+They ran on 1166b651 or aed66247, two or three to a set of two to four cores. That was a wrong guess: crowding cost seven verdicts.
+
+| Scripts | Outcome |
+| --- | --- |
+| All 17 of the bugs that were open in 0.7.0 | Right |
+| crop-pads-with-grey | Right, but only since `data.kind` is missing. With `kind = "images"` it is right too |
+| planned-delayed-label | It takes the first line of progress for a cell's end. A copy that waits for that end is right |
+| outage-during-prepare-wedges-job | It decodes etcd's values without the checksum that they have had since 0.5.0 |
+| etcd-3.5-cannot-move, branch-of-old-run-changes-sums, upgrade-changes-waiting-jobs | They need etcd 3.5 or release 0.3.3, which were not set up |
+| cut-off-machine-gets-jobs, top-ups-wait-in-turn, upgraded-job-reads-live-file | Our set-up's fault: no `nft`, a stray variable, and a run that was cut short |
+| partial-leaders-resign, removing-last-machine-is-a-crash, false-stall-in-results, stopped-run-fails-verify-after-a-kill, copies-resumed-together-stall | They timed out waiting for steps on crowded cores. None was repeated alone |
+| removal-with-spare-drops-leaver, replaced-etc-hosts-stalls-job | On crowded cores, a removal took over 200 s and a restarted keeper over 60 s. Neither was repeated alone, so a regression is not ruled out |
+| Not run, of the bugs before 0.6.0 | All on wrong steps (23), hangs (23), security (7), other promises (17), and numbers and disks (11). Also wiped-scheduler-loses-evaluations and wrong-folder-erases-cluster |
+| Not run, of those of 0.6.0 | Nine of the ten on other promises |
