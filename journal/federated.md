@@ -31,7 +31,7 @@ and a weight decay of 0.01 in 6. So it is gone, and a test on given gradients ho
 
 ## What is left
 
-- Epochs have not been timed beside the plain loop on the benchmark machine. `bench/plain_fedavg.py --epochs 1 --rounds 3 --turns 3` does so. The sweep alone took 77 to 85 s on 32 cores
+- With epochs the sweep [beats the plain loop, but not its pool](../docs/figures.md#fedavg-beside-a-plain-loop). `bench/plain_fedavg.py --epochs 1 --rounds 3 --turns 3 --data FOLDER` times them in turns. Earlier the sweep took 77 to 85 s on 32 cores
   of an AMD EPYC, with 6.5 of them busy on average. A round waits for its largest shard and that one's audit, each on one core.
 - A worker with a large shard that misses a deadline through a fault is not awaited for 16 steps, and is seldom on time meanwhile.
 - `sweep.control` has no trigger to score. A cell with `count = 0` gives the clean model's rate.

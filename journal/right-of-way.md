@@ -91,11 +91,13 @@ and other tenants took processor time in the first two turns. A host is *behind*
 | The loop does not stand by while the host is behind | 6.41, 6.44, 6.76 | 316, 277, 288 | 9.6, 9.8, 9.6 |
 | The last two together | 6.49, 6.48, 6.45 | 289, 283, 278 | 9.7, 9.5, 9.7 |
 
-Only the room shortens the p99, by a sixth in two turns, and it costs 0.5 GiB. So of the two figures that were worse, one is traded for the other. A host whose step
+Only the room shortens the p99, by a sixth in two turns, and it costs 0.5 GiB. So one of the two figures that were worse gains at the cost of the other. A host whose step
 takes 400 to 1,200 MB now has room for two. Smaller ones were not timed so, and keep what they had.
 
 The wrong guess was that a quicker loop would even the commits out. It cut the median to about 141 ms, but an eighth of the commits then came within 60 ms of the one before,
 and the mean stayed. The checks still take about as long as a step, so in the second turn they used up the second step's room too.
+
+**In turns with 0.7.0 the p99 is still longer**, by about a tenth: see [the figures](../docs/figures.md#against-070). With `--machines 4` it is half as long again. Those hosts have room for one step, and two were not tried there.
 
 ## What stands in the way
 
