@@ -313,7 +313,7 @@ The load changed between the runs, since a rival that is brief or small starts b
 | Cores busy, with what was stolen | 89% | 79% | 78% |
 | Durable, Ordered, Fair, Bounded, submissions, endings, tokens, starts, keepers, logs | Hold | Hold | Hold |
 | Fetches that verify; waiting jobs that equal `simulate` | All 22; all 7 | All 30; all 14 | All 29; all 12 |
-| Live | **Broken 26 times** | **13 times** | **11 times** |
+| Live | **Broken 26 times**, and 29 with the checker mended | **13 times** | **11 times** |
 | ... its longest gap | 73 s, for all killed and two more faults | 27 s | 80 s, for all killed and two more faults |
 | Stalls are visible | Holds | **Broken twice**, at 5.2 and 5.8 s | **5 times**, at up to 8.6 s |
 | Answers that named a sound machine slow | **Up to 101** | **Up to 71** | **10** |
@@ -327,6 +327,29 @@ The hidden stalls were the main job's, whose steps took 3 to 6 s, and a node wai
 | `delete` leaves the hosts' logs for a day, and the manual said "all that it stored" | The manual says so, and the rule allows it |
 | The checker took a stand-in for the home of a worker whose job had started during a fault | Such a start counts as a change of machines |
 | The checker recalled a cancelled job before it had closed, which made one of the 13 above. It also asked for the view and the files of one that never started | It waits, and expects those refusals |
+
+### After the last fix
+
+The command ran once on 265b7ac8, with seed 207, which was chosen beforehand, and its folder in memory. Its 28 cores were 63% busy, with the 6% that was stolen, and never over 95%. Other tests ran on four more.
+It dealt 20 faults to 47 jobs, of which 43 finished and four were cancelled: 6,301 steps, 41,465 announcements and 1.5 million adoptions. The first job went from three machines to five, and back.
+
+**All seven rules held for every job.** So did those of tokens, submissions, endings, cancels, deletions, starts, keepers, fetches, logs and pages, and no log had a traceback. **Two answers were wrong:**
+
+| Answer | Cause |
+| --- | --- |
+| A node called a job stalled that was committing | It was asked while it was paused, and answered from what it knew before |
+| A sound node listed its own machine as down | etcd had just had no quorum for about 3 s, as a killed keeper returned. So its last report was 3.8 s old |
+
+| The main job, 1,000 steps on four machines of different addresses | |
+| --- | --- |
+| Median and p99 gap | 0.28 and 0.82 s |
+| Longest gap for each of 11 faults of one machine | 0.65 to 1.27 s. Eight returns took 3.5 to 8.7 s, and three showed no move |
+| Two keepers cut off; all killed | A commit 1.4 s and 10.9 s after the fault's end |
+| Convicted; honest inputs admitted | Exactly the 128 attackers; 91.3% |
+
+`verify`, the simulations and the branches had not ended when this was written.
+
+The checker's changes after a record, in the table above, were not read by a second tester.
 
 ## Smaller findings
 
