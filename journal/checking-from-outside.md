@@ -323,7 +323,7 @@ The hidden stalls were the main job's, whose steps took 3 to 6 s, and a node wai
 
 | Found | Since |
 | --- | --- |
-| **A keeper's return cost the other two their quorum for 8 s.** It had lost power without a reset. Removing its old member held etcd's leader for 4 s, until the stream to it failed. Both sound keepers then restarted their etcd, 2 s after the leader was back | Open. It was seen once |
+| **A keeper's return cost the other two their quorum for 8 s.** It had lost power without a reset. Removing its old member held etcd's leader for 4 s, until the stream to it failed. Both sound keepers then restarted their etcd, 2 s after the leader was back | Open. It came again in the last run, for 3 s |
 | `delete` leaves the hosts' logs for a day, and the manual said "all that it stored" | The manual says so, and the rule allows it |
 | The checker took a stand-in for the home of a worker whose job had started during a fault | Such a start counts as a change of machines |
 | The checker recalled a cancelled job before it had closed, which made one of the 13 above. It also asked for the view and the files of one that never started | It waits, and expects those refusals |
@@ -338,7 +338,7 @@ It dealt 20 faults to 47 jobs, of which 43 finished and four were cancelled: 6,3
 | Answer | Cause |
 | --- | --- |
 | A node called a job stalled that was committing | It was asked while it was paused, and answered from what it knew before |
-| A sound node listed its own machine as down | etcd had just had no quorum for about 3 s, as a killed keeper returned. So its last report was 3.8 s old |
+| A sound node listed its own machine as down | etcd had just had no quorum for about 3 s, since removing a returning keeper's old member held its leader, as above. So its last report was 3.8 s old |
 
 | The main job, 1,000 steps on four machines of different addresses | |
 | --- | --- |
@@ -347,7 +347,7 @@ It dealt 20 faults to 47 jobs, of which 43 finished and four were cancelled: 6,3
 | Two keepers cut off; all killed | A commit 1.4 s and 10.9 s after the fault's end |
 | Convicted; honest inputs admitted | Exactly the 128 attackers; 91.3% |
 
-`verify`, the simulations and the branches had not ended when this was written.
+**All 53 fetches verify**, the main job's in its first and last step and around each fault. All 21 waiting jobs equal `simulate`. The branches' verdict is not recorded.
 
 The checker's changes after a record, in the table above, were not read by a second tester.
 
