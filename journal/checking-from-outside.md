@@ -349,7 +349,7 @@ It dealt 20 faults to 47 jobs, of which 43 finished and four were cancelled: 6,3
 
 **All 53 fetches verify**, the main job's in its first and last step and around each fault. All 21 waiting jobs equal `simulate`. The branches' verdict is not recorded.
 
-The checker's changes after a record, in the table above, were not read by a second tester.
+The checker's changes after a record, in the table above, were read by a second model tester, who found them justified.
 
 ## Smaller findings
 

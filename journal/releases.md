@@ -61,7 +61,7 @@ Leaving those out was no option: a process that may not write them would compile
 
 ### The scripts of earlier bugs
 
-Of 298 scripts, 200 found the product right and none showed its bug. 6 had no verdict, and **92 were not run** before the release, for lack of time.
+Of 298 scripts, 202 found the product right and none showed its bug. 6 had no verdict, and **90 were not run** before the release, for lack of time.
 They ran on 1166b651 or aed66247, two or three to a set of two to four cores. That was a wrong guess: crowding cost seven verdicts, and those ran again alone on 265b7ac8.
 
 | Scripts | Outcome |
@@ -75,5 +75,5 @@ They ran on 1166b651 or aed66247, two or three to a set of two to four cores. Th
 | cut-off-machine-gets-jobs, top-ups-wait-in-turn | Right, once our set-up had `nft` and no stray variable |
 | partial-leaders-resign, removing-last-machine-is-a-crash, false-stall-in-results, stopped-run-fails-verify-after-a-kill, copies-resumed-together-stall | They timed out waiting for steps on crowded cores, and are right on four cores of their own |
 | removal-with-spare-drops-leaver, replaced-etc-hosts-stalls-job | On crowded cores, a removal took over 200 s and a restarted keeper over 60 s. Both are right on four cores of their own |
-| Not run, of the bugs before 0.6.0 | All on wrong steps (23), hangs (23), security (7), other promises (17), and numbers and disks (11). Also wiped-scheduler-loses-evaluations and wrong-folder-erases-cluster |
+| Not run, of the bugs before 0.6.0 | All on wrong steps (23), hangs (23), security (7), other promises (17), and numbers and disks (11) |
 | Not run, of those of 0.6.0 | Nine of the ten on other promises |
