@@ -171,6 +171,10 @@ def _may_have_statistics(spec: Spec) -> bool:
     return bool(model.file) or (model.name == "resnet" and model.settings.get("norm") != "group")
 
 
+def _may_plant(spec: Spec) -> bool:
+    return any(table.file or table.name in ("backdoor", "dba", "neurotoxin") for table in spec.attack)
+
+
 def _has_only_local_rate(spec: Spec) -> bool:
     table = spec.optimizer
     return bool(spec.worker.local_rate) and table.name == "sgd" and not (table.file or table.rate)
@@ -522,6 +526,33 @@ FLAWS = (
         "",
     ),
     Flaw("made_means", "defense", _adds_neighbours_means, ""),  # arithmetic version 2
+    Flaw(
+        "stale_shares",
+        "defense",
+        lambda spec: spec.defense.name == "fldetector" and not spec.defense.file,
+        "once any worker is absent or expelled, FLDetector may drop the others for that alone",
+    ),
+    Flaw(
+        "cancelled_cosines",
+        "defense",
+        lambda spec: spec.defense.name == "flame" and not spec.defense.file,
+        "FLAME may take an input that is far longer than the model into its cluster",
+    ),
+    Flaw(
+        "copied_module",
+        "model",
+        lambda spec: bool(spec.worker.file) and spec.worker.function == "train",
+        "an own train() leaves out the layers that a hook or a closure leads to",
+    ),
+    Flaw(
+        "same_rows",
+        "attack",
+        lambda spec: _may_plant(spec) and (spec.worker.local_steps > 1 or bool(spec.worker.local_epochs)),
+        "a backdoor poisons the same rows of each local batch, so a small portion is in all or none",
+    ),
+    Flaw("ids_as_written", "data", _has_own_data, ""),
+    Flaw("loose_lifespan", "attack", _may_plant, ""),  # these two change only the measures
+    Flaw("all_strikes_met", "attack", lambda spec: bool(spec.attack), ""),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36
