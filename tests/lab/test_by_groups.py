@@ -1,5 +1,6 @@
-"""With a few workers' inputs in memory, `verify` says all that it would with everyone's."""
+"""With few inputs in memory, `verify` says all that it would with everyone's, and computes no more."""
 
+import errno
 import os
 from pathlib import Path
 
@@ -8,9 +9,14 @@ from msgspec.structs import replace
 
 from tests.lab.rough_run import write_rough_run
 from tests.lab.small_runs import CORES, forge, simulated, small_spec
-from turncoat.process.clean_process import run_apart
+from turncoat.lab.notes import pack
+from turncoat.process.clean_process import run_apart, tell
 from turncoat.protocol.manifest import FormatError, read_manifest
-from turncoat.verify.command import CannotReproduce, room_to_replay
+from turncoat.replay.plan import Work
+from turncoat.replay.slots import Slots, Spill
+from turncoat.verify.command import CannotReproduce
+from turncoat.verify.progress import Progress
+from turncoat.verify.room import room_to_replay
 from turncoat.verify.stored_files import StoredFiles
 
 THINNED = {"snapshot_every": 4, "keep_every": 8, "inputs_every": 4, "aggregates_mb": 0}
@@ -36,14 +42,26 @@ CASES = {
         "attack": [{"name": "min_sum", "count": 2}],
         "defense": {"name": "centered_clip", "scope": "slice"},
     },
+    "single inputs": {"steps": 3, "attack": [{"name": "min_max", "count": 2}], "defense": {"name": "krum"}},
+    "floats and drafts": {
+        "steps": 3,
+        "exchange": {"encoding": "float32"},
+        "attack": [{"name": "alie", "count": 3, "sees": "coalition"}],
+        "defense": {"name": "trimmed_mean", "before": ["nnm"]},
+    },
 }
 
 
 def rechecked(run: Path, steps: list[int], batch: int) -> list[str]:
+    from turncoat.replay.engine import Engine
     from turncoat.verify.recheck import recheck
 
-    files = StoredFiles(run)
-    return files.chain_problems(CORES) or recheck(files, steps, CORES, batch)
+    files, spill = StoredFiles(run), Spill(run.parent, 0, batch) if batch else None
+    run_orders, counts = Engine.run, []
+    Engine.run = lambda engine, orders: counts.append(len(orders)) or run_orders(engine, orders)
+    problems = files.chain_problems(CORES) or recheck(files, steps, CORES, spill)
+    tell(f"{sum(counts)} inputs were computed")
+    return problems
 
 
 def said_of(run, steps, batch):
@@ -58,7 +76,7 @@ def clean_processes_can_import_the_tests(monkeypatch):
 
 
 @pytest.mark.parametrize("tables", CASES.values(), ids=CASES)
-def test_batches_give_the_same_bits_distances_and_proofs(tmp_path, tables):
+def test_batches_give_the_same_bits_distances_and_proofs_from_as_many_gradients(tmp_path, tables):
     run, summary = simulated(tmp_path, **tables)
     steps = [2, tables["steps"]]
     problems, said = said_of(run, steps, batch=summary.workers // 6 * 2)
@@ -84,12 +102,49 @@ def test_a_wrong_entry_is_found_in_its_batch(tmp_path, worker):
         said_of(forge(run, tmp_path / "forged", 2, with_other_norm), [2], batch=4)
 
 
-def test_a_run_that_is_too_large_is_taken_in_batches_if_its_defense_only_sums(tmp_path, monkeypatch):
-    bundle = simulated(tmp_path, steps=1)[0] / "bundle"
-    manifest = read_manifest(bundle)[0]
-    large = replace(manifest, size=2_000_000, spec=replace(manifest.spec, workers=8192))
-    monkeypatch.setattr("turncoat.verify.command.free_memory_bytes", lambda: 8 << 30)
-    assert room_to_replay(large, bundle, 4) == 520
-    median = replace(large.spec, defense=replace(large.spec.defense, name="median"))
+@pytest.mark.parametrize("defense", ["centered_clip", "median"])
+def test_what_memory_cannot_hold_goes_to_a_disk_that_can(tmp_path, monkeypatch, defense):
+    manifest = read_manifest(simulated(tmp_path, steps=1)[0] / "bundle")[0]
+    spec = replace(manifest.spec, workers=8192, defense=replace(manifest.spec.defense, name=defense))
+    large, free = replace(manifest, size=2_000_000, spec=spec), {"memory": 8 << 30, "disk": 20 << 30}
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr("turncoat.verify.room.free_memory_bytes", lambda: free["memory"])
+    monkeypatch.setattr("turncoat.verify.room.free_disk_bytes", lambda _: free["disk"])
+    spill = room_to_replay(large, 4)
+    assert spill.folder == tmp_path and spill.batch and spill.batch % large.layout.group == 0
+    assert 2 << 30 < spill.resident_bytes + 2 * spill.batch * large.layout.input_bytes < 8 << 30
+    free["disk"] = 4 << 30
+    with pytest.raises(CannotReproduce, match="Set TMPDIR"):
+        room_to_replay(large, 4)
+    free["memory"] = 100 << 20
     with pytest.raises(CannotReproduce, match="GiB of memory"):
-        room_to_replay(replace(large, spec=median), bundle, 4)
+        room_to_replay(large, 4)
+    free["memory"] = 64 << 30
+    assert room_to_replay(large, 4) is None
+
+
+def test_slots_take_disk_only_where_they_are_written_beyond_the_memory(tmp_path, monkeypatch):
+    reserved, size = [], 3 << 20
+    monkeypatch.setattr(
+        os, "posix_fallocate", lambda _, start, length: reserved.append((start >> 20, length >> 20))
+    )
+    slots = Slots(10, size, Spill(tmp_path, resident_bytes=4 << 20))
+    for slot in (0, 1, 8, 1):
+        slots.to_write(slot)[:] = slot + 1
+    assert reserved == [(0, 2), (20, 4)]
+    assert [set(row[:: 1 << 12].tolist()) for row in slots.rows[:3]] == [{1}, {2}, {0}]
+
+    def refuse(*_):
+        raise OSError(errno.ENOSPC, "full")
+
+    monkeypatch.setattr(os, "posix_fallocate", refuse)
+    with pytest.raises(OSError, match="full"):
+        slots.to_write(5)
+
+
+def test_a_long_replay_says_after_its_first_step_how_long_it_will_take():
+    plan = [Work(step, inputs=pack(range(511)), advance=True) for step in range(1, 20_001)]
+    progress = Progress(plan, 100.0)
+    assert progress.after(plan[0], 115.0) == "replayed up to step 1, and about 3 days, 11:19:45 is left"
+    assert not progress.after(plan[1], 130.0) and progress.after(plan[2], 145.0)
+    assert not Progress(plan[:2], 100.0).after(plan[0], 115.0)

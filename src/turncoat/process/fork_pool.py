@@ -16,12 +16,10 @@ import os
 import signal
 import socket
 import sys
-import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import Connection, wait
-from pathlib import Path
 from typing import Any, Generic, NamedTuple, Self, TypeVar, get_type_hints
 
 import msgspec
@@ -29,7 +27,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from turncoat.process.clean_process import Crashed, death, held_up, watched
-from turncoat.system import linux, room, watchdog
+from turncoat.system import linux, watchdog
 from turncoat.system.failures import Failure
 from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
@@ -45,19 +43,9 @@ _UNREAPED = 256  # in place of an exit code
 MAP_NORESERVE = 0x4000  # of mmap(2): without it, Linux refuses a mapping larger than its memory
 
 
-def shared(shape: tuple[int, ...], dtype: DTypeLike, disk: Path | None = None) -> NDArray[Any]:
-    """Zeros that later forks share. Only the pages that are touched take memory.
-
-    In the folder `disk` they are a file without a name, whose pages the kernel writes out at need.
-    """
-    size = math.prod(shape) * np.dtype(dtype).itemsize
-    if disk is None:
-        memory = mmap.mmap(-1, size, mmap.MAP_SHARED | MAP_NORESERVE)
-    else:
-        room.require_disk(disk, size)
-        with tempfile.TemporaryFile(dir=disk) as file:
-            os.posix_fallocate(file.fileno(), 0, size)  # or a disk that fills would kill with SIGBUS
-            memory = mmap.mmap(file.fileno(), size)
+def shared(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Zeros that later forks share. Only the pages that are touched take memory."""
+    memory = mmap.mmap(-1, math.prod(shape) * np.dtype(dtype).itemsize, mmap.MAP_SHARED | MAP_NORESERVE)
     return np.frombuffer(memory, dtype).reshape(shape)
 
 

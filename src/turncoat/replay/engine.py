@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from turncoat.bundle.bundle import plugin_files
-from turncoat.defenses import Combined, LocalPieces, Pieces
+from turncoat.defenses import Combined, LocalPieces
 from turncoat.host.aggregation.statistics import next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
 from turncoat.kernels.examine import examine
@@ -33,6 +33,8 @@ from turncoat.process.fork_pool import Done, ForkPool, shared
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.entries import Entries
 from turncoat.protocol.manifest import SIMULATION, Manifest
+from turncoat.replay.by_groups import PiecesByGroups
+from turncoat.replay.slots import Slots, Spill
 from turncoat.replay.unprobed import lacks_probes, was_made_elsewhere
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.layout import Bytes, Floats, layout_in
@@ -45,15 +47,13 @@ from turncoat.training.state import advance_state, initial_state, state_rows
 from turncoat.training.stored import read_description
 from turncoat.training.task import Task
 from turncoat.worker.hooks import Conduct, InputJob
-from turncoat.worker.memory import HUGE_PAGE_BYTES, ask_for_huge_pages, shared_zeros
+from turncoat.worker.memory import shared_zeros
 from turncoat.worker.old_floats import floats_of_workers
 from turncoat.worker.sample import ADVICE, is_sampled
 
 DRAFT_BANK = 2
 INPUT_BANKS = 3
 BYTES_PER_THREAD = 1 << 21  # of a step's inputs; with less, a thread costs more than it saves
-
-InputOf = Callable[[int], Any]  # a worker's input, as far as its report of running statistics
 
 
 class Order(Struct, frozen=True, array_like=True):
@@ -95,8 +95,7 @@ class Made(Struct, frozen=True, array_like=True):
 class Engine:
     """Holds the state after `step` and the workers' momenta. `extra` are more functions for its pool.
 
-    With a folder as `disk`, the inputs lie in a file there and need not fit in memory.
-    With a `batch`, workers whose ids differ by a multiple of it share their slots.
+    With a `spill`, the inputs need not fit in memory.
     """
 
     def __init__(
@@ -105,11 +104,10 @@ class Engine:
         bundle: Path,
         cores: int,
         extra: Callable[["Engine"], Sequence[Callable[[Any], Any]]] = lambda _: (),
-        disk: Path | None = None,
-        batch: int = 0,
+        spill: Spill | None = None,
     ) -> None:
         self.spec, self.layout = spec, layout = manifest.spec, manifest.layout
-        self.batch = batch or spec.workers
+        self.spill = spill
         watch_only_if(bool(plugin_files(spec)))
         self._manifest, self._bundle = manifest, bundle
         if manifest.arithmetic > VERSION:
@@ -127,16 +125,15 @@ class Engine:
 
         self._rows = state_rows(spec)  # of the current state
         states = 2, self._rows + most_extra_rows(layout.padded), layout.padded
-        self._files = [shared_zeros(4 * math.prod(states))]  # which a device may share
-        self._states: Floats = np.frombuffer(self._files[0][1], np.float32, math.prod(states)).reshape(states)
+        file = shared_zeros(4 * math.prod(states))
+        self._states: Floats = np.frombuffer(file[1], np.float32, math.prod(states)).reshape(states)
         self._editions = shared((2,), np.int64)  # of each state
-        self._places = list(range(INPUT_BANKS * self.batch))  # where each worker's slots' bytes now lie
-        shape = INPUT_BANKS * (self.batch + len(spec.attack)), layout.input_bytes
-        self._files += [shared_zeros(math.prod(shape))] if disk is None else []
-        self._memory = self._files[1][1] if disk is None else shared(shape, np.uint8, disk).data
-        self._is_small = shared((-(-self._memory.nbytes // HUGE_PAGE_BYTES),), np.bool_)  # by huge page
-        self._is_small[:] = disk is None
-        self._slots: Bytes = np.frombuffer(self._memory, np.uint8, math.prod(shape)).reshape(shape)
+        self._places = list(range(INPUT_BANKS * spec.workers))  # where each worker's slots' bytes now lie
+        honest_first = sorted(range(spec.workers), key=lambda worker: bool(self.scripts[worker]))
+        self._ranks: list[int] = np.argsort(honest_first).tolist()  # so that a spill has the least used slots
+        self.slots = Slots(INPUT_BANKS * (spec.workers + len(spec.attack)), layout.input_bytes, spill)
+        self._slots = self.slots.rows
+        self._files = [file] if spill else [file, (self.slots.descriptor, self.slots.memory)]  # for a device
         self._crafting = 0
         self._spares: dict[int, int] = {}  # of this crafting's vectors
         self._examine_crafted = functools.lru_cache(lambda _, index: examine(layout, self._crafted[index]))
@@ -156,7 +153,7 @@ class Engine:
                 [self.compute, *extra(self)], cores, lambda: self.task, spec.has_own_gradient
             )
         make_usual(floats)
-        set_threads(min(cores, self.batch * layout.input_bytes // BYTES_PER_THREAD))
+        set_threads(min(cores, spec.workers * layout.input_bytes // BYTES_PER_THREAD))
 
     def __enter__(self) -> Self:
         return self
@@ -217,8 +214,7 @@ class Engine:
         return slot
 
     def room_for_input(self, worker: int) -> Bytes:
-        slot: Bytes = self._slots[self._reclaim(self._next_slot(worker))]
-        return slot
+        return self.slots.to_write(self._reclaim(self._next_slot(worker)))
 
     def momentum(self, worker: int) -> Bytes:
         slot: Bytes = self._slots[self._places[self._momentum_slot(worker)]]
@@ -239,7 +235,7 @@ class Engine:
         self.set_state(0, initial_state(self.spec, self._bundle, self._manifest.files))
 
     def set_momentum(self, worker: int, data: Any) -> None:
-        self._slots[self._reclaim(self._momentum_slot(worker))] = np.frombuffer(data, np.uint8)
+        self.slots.to_write(self._reclaim(self._momentum_slot(worker)))[:] = np.frombuffer(data, np.uint8)
         self._has_momentum[worker] = True
 
     def give_up_momenta(self) -> Iterator[tuple[int, bytes]]:
@@ -249,7 +245,7 @@ class Engine:
             (self._places[self._momentum_slot(worker)], worker) for worker in workers
         ):
             if pages := place * self.layout.input_bytes // mmap.PAGESIZE:
-                with mmap.mmap(self._files[1][0], pages * mmap.PAGESIZE) as passed:
+                with mmap.mmap(self.slots.descriptor, pages * mmap.PAGESIZE) as passed:
                     passed.madvise(mmap.MADV_REMOVE)
             yield worker, self.momentum(worker).tobytes()
 
@@ -260,6 +256,13 @@ class Engine:
         return Order(
             worker, self.step + 1, self._current, momentum, out, crafted, draft, self._rows, self._crafting
         )
+
+    def overwrite(self, worker: int) -> Order:
+        """Have an honest worker write its input over its momentum. That input must then be admitted."""
+        momentum = self._given(worker, reset=False)
+        self._momentum_bank[worker] ^= 1
+        self._has_momentum[worker] = False
+        return replace(self.order(worker), momentum=momentum)
 
     def recheck(self, worker: int, *, reset: bool = False) -> Order:
         """Have a referee compute the input that a worker should send."""
@@ -301,18 +304,13 @@ class Engine:
         if (place := self._spares.get(made.repeats)) is None:
             free = set(range(len(self._places), len(self._slots))) - {*self._places, *self._spares.values()}
             place = self._spares.setdefault(made.repeats, min(free)) if free else order.out
-            self._slots[place] = self._crafted[made.repeats]
+            self.slots.to_write(place)[:] = self._crafted[made.repeats]
         self._places[order.out] = place
 
     def next_step(self, workers: Sequence[int], drafts: Collection[int] = ()) -> Step:
         """On these workers' inputs."""
-        return self.step_on(self.pieces_of(workers, drafts))
-
-    def step_on(self, pieces: Pieces) -> Step:
+        pieces = self.read(self.place_of(workers, drafts), range(self.layout.slices))[0]
         return Step(self._rules, self.step + 1, self.state, self.convicted, pieces)
-
-    def pieces_of(self, workers: Sequence[int], drafts: Collection[int] = ()) -> LocalPieces:
-        return self.read(self.place_of(workers, drafts), range(self.layout.slices))[0]
 
     def place_of(self, workers: Sequence[int], drafts: Collection[int] = ()) -> Place:
         slots = [self._draft_slot(w) if w in drafts else self._next_slot(w) for w in workers]
@@ -323,37 +321,24 @@ class Engine:
         layout, inputs, cut = self.layout, self._readable, slice(slices.start, slices.stop)
         values, scales = layout.pieces(inputs).swapaxes(0, 1)[cut], layout.scales(inputs).T[cut]
         start = _read_only(self._rules.start_of(self._states[place.state])[cut])
-        return LocalPieces(layout, slices, values, scales, place.slots, place.workers), start
+        arguments = layout, slices, values, scales, place.slots, place.workers
+        batch = self.spill.batch if self.spill else 0
+        return PiecesByGroups(*arguments).by(batch) if batch else LocalPieces(*arguments), start
 
     def craft(self, seen: Sequence[int], drafts: Collection[int]) -> int:
         """Show the lab these inputs, and return how many vectors it crafted."""
-        return len(self.craft_from(self.pieces_of(seen, drafts)))
-
-    def craft_from(self, pieces: Pieces) -> Bytes:
         self._crafting, self._spares = self._crafting + 1, {}
-        return self._crafted[: len(self.step_on(pieces).craft(self._room_for_crafted))]
-
-    def show_crafted(self, vectors: Bytes) -> int:
-        """As `craft`, for what that has made before."""
-        self._crafting, self._spares = self._crafting + 1, {}
-        self._crafted[: len(vectors)] = vectors
-        return len(vectors)
+        return len(self.next_step(seen, drafts).craft(self._room_for_crafted))
 
     def combine(self, entries: Entries) -> Combined:
         return self.next_step([entry.worker for entry in entries]).combine(self.twins_in(entries))
 
-    def next_state(
-        self, step: Step, entries: Entries, combined: Combined, input_of: InputOf | None = None
-    ) -> Floats:
+    def next_state(self, step: Step, entries: Entries, combined: Combined) -> Floats:
         """Room beside the current state, with all that a step with this seal and result logs."""
         statistics = next_statistics(
             layout_in(step.number, self.layout, self._rules.spec),
             self.state,
-            (
-                ((input_of or self.input)(e.worker), say)
-                for e in entries
-                if (say := self._rules.say(step.number, e.worker))
-            ),
+            ((self.input(e.worker), say) for e in entries if (say := self._rules.say(step.number, e.worker))),
             None,
         )
         state = step.next_state(entries, combined, self._room_for_state, statistics)
@@ -397,13 +382,16 @@ class Engine:
         return slot
 
     def _momentum_slot(self, worker: int) -> int:
-        return self._momentum_bank[worker] * self.batch + worker % self.batch
+        return self._slot(self._momentum_bank[worker], worker)
 
     def _next_slot(self, worker: int) -> int:
-        return (1 - self._momentum_bank[worker]) * self.batch + worker % self.batch
+        return self._slot(1 - self._momentum_bank[worker], worker)
 
     def _draft_slot(self, worker: int) -> int:
-        return DRAFT_BANK * self.batch + worker % self.batch
+        return self._slot(DRAFT_BANK, worker)
+
+    def _slot(self, bank: int, worker: int) -> int:
+        return bank * self.spec.workers + self._ranks[worker]
 
     def compute(self, order: Order) -> Made | None:
         """Runs in the pool."""
@@ -413,13 +401,16 @@ class Engine:
         if self.task.device:
             self.task.device.note(model, int(self._editions[order.state]))
         if order.out is None or not (order.draft or "input" in part.decides):
-            out = self._scratch if order.out is None else self._in_huge_pages(order.out)
+            is_direct = order.out is not None and order.out != order.momentum
+            out = self._scratch if order.out is None or not is_direct else self.slots.to_write(order.out)
             task, is_once = self.task, order.is_compared and self.task.wants_second_process
             with (
                 task.auditing() if order.out is None else nullcontext(),
                 task.unrepeated() if is_once else nullcontext(),
             ):
                 found = task.hash_input(model, order.step, order.worker, momentum, out, "norm")
+            if order.out is not None and not is_direct:
+                self._slots[order.out] = out
             return Made(*found, is_unchecked=is_once, is_own=task.runs_own_code)
         state, out = _read_only(self._states[order.state, : order.rows]), self._slots[order.out]
         job = InputJob(
@@ -427,19 +418,9 @@ class Engine:
         )
         if crafted and part.copies is not None and (not part.may_decline or conduct.repeats(job)):
             return Made(*self._examine_crafted(order.crafting, part.copies)[1:], 0.0, part.copies)
-        self._in_huge_pages(order.out)
+        self.slots.to_write(order.out)
         loss = conduct.write_input(job)
         return None if loss is None else Made(*examine(self.layout, out)[1:], float(loss))
-
-    def _in_huge_pages(self, slot: int) -> Bytes:
-        """Any process may write any slot, and each would take a fault for every small page."""
-        size = self.layout.input_bytes
-        for page in range(slot * size // HUGE_PAGE_BYTES, -(-(slot + 1) * size // HUGE_PAGE_BYTES)):
-            if self._is_small[page]:
-                self._is_small[page] = False
-                ask_for_huge_pages(self._memory[page * HUGE_PAGE_BYTES :][:HUGE_PAGE_BYTES])
-        room: Bytes = self._slots[slot]
-        return room
 
 
 def _read_only(array: NDArray[Any]) -> NDArray[Any]:

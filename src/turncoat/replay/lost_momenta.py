@@ -157,6 +157,7 @@ def _replay(
     """
     from turncoat.replay.engine import Engine
     from turncoat.replay.replayer import Gone, Replayer
+    from turncoat.replay.slots import Spill
 
     give_way()
     repeating_steps()
@@ -167,8 +168,10 @@ def _replay(
     crafters = sorted(set(workers).intersection(crafters))
     with _blaming_the_machine(), ExitStack() as stack:
         # Each forks its pool, which must come before any thread.
-        disks = [bundle.parent if index in on_disk else None for index in range(1 + bool(crafters))]
-        engines = [stack.enter_context(Engine(manifest, bundle, cores, disk=disk)) for disk in disks]
+        spills = [Spill(bundle.parent) if index in on_disk else None for index in range(1 + bool(crafters))]
+        engines = [stack.enter_context(Engine(manifest, bundle, cores, spill=spill)) for spill in spills]
+        for engine in engines:
+            engine.slots.reserve_all()
         started_at = time.monotonic()
         holders = Holders(cluster, lambda: directory, Timing.for_size(manifest.size).scale)
         holders.look()

@@ -6,11 +6,12 @@ A held worker's is crafted again from what the lab had seen. Any difference rais
 
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
+from itertools import chain
 from typing import TypeVar
 
 import numpy as np
 
-from turncoat.defenses import Combined, Pieces
+from turncoat.defenses import Combined
 from turncoat.host.aggregation.step import Step, hash_slices
 from turncoat.kernels.examine import examine
 from turncoat.lab.notes import Notes, unpack
@@ -22,9 +23,8 @@ from turncoat.process.clean_process import watched
 from turncoat.protocol.entries import Entry
 from turncoat.protocol.record import Conviction, Record, decode_record
 from turncoat.protocol.statements import NOTHING, hash_of
-from turncoat.replay.engine import Engine, InputOf, Made
+from turncoat.replay.engine import Engine, Made
 from turncoat.replay.plan import Goals, Planner, Work, seals_of
-from turncoat.spec.layout import Floats
 from turncoat.spec.memory import logged
 from turncoat.worker.hooks import Seen
 
@@ -46,10 +46,10 @@ class Replayer:
         """None of it has been done yet."""
 
     def on_combined(self, record: Record, step: Step, combined: Combined) -> None:
-        """The aggregate matches, and the engine holds the state before it. It may be called again."""
+        """The aggregate matches. The engine holds the state before it, and the attackers' momenta."""
 
-    def on_rebuilt(self, record: Record, entries: Sequence[Entry]) -> None:
-        """Of a step that is combined. The engine holds that state too, and these inputs' momenta."""
+    def on_done(self, work: Work) -> None:
+        """That part of the plan is done."""
 
     def on_state(self, record: Record) -> None:
         """The engine holds the state after this step."""
@@ -71,11 +71,13 @@ class Replayer:
             if stopped():
                 return
             self.perform(work)
+            self.on_done(work)
 
     def perform(self, work: Work) -> None:
         record, wanted = decode_record(self.history.record(work.step)), set(unpack(work.inputs))
         if work.prove or wanted:
-            inputs = self._inputs(work.step)
+            notes = Notes(self.history.lab(work.step))
+            inputs = Inputs(self.engine, self.roster, work.step, notes, self._final(record, notes, wanted))
             if work.prove:
                 self._prove(record, inputs)
             inputs.rebuild([entry for entry in record.entries if entry.worker in wanted])
@@ -83,10 +85,21 @@ class Replayer:
             self._advance(record, work, has_inputs=len(wanted) == len(record.entries))
         self._finish(record, work)
 
-    def _inputs(self, step: int, craft: Callable[[Seen], int] | None = None) -> "Inputs":
-        return Inputs(self.engine, self.roster, step, Notes(self.history.lab(step)), craft)
+    def _final(self, record: Record, notes: Notes, wanted: set[int]) -> set[int]:
+        """Where room is short, those who have no more use for a momentum once their input is written.
 
-    def _finish(self, record: Record, work: Work, is_watched: bool = True) -> None:
+        An attacker's is read by its audit. After a reset, a worker may have had two inputs in one step.
+        """
+        if not self.engine.spill:
+            return set()
+        entries = chain(record.entries, *(seal for seal, _ in seals_of(record)))
+        sights = {
+            seen for worker in self.engine.lab.held(record.step) for seen in notes.sights(worker) if seen
+        }
+        resets = (entry.worker for entry in entries if entry.reset), *(seen.resets for seen in sights)
+        return wanted.intersection(self.roster.honest).difference(*resets)
+
+    def _finish(self, record: Record, work: Work) -> None:
         """All that follows the advance."""
         engine, step = self.engine, work.step
         if work.advance:
@@ -95,7 +108,7 @@ class Replayer:
             version = self._kept(step, "snapshot", snapshot_version(self.history, step))
             engine.set_state(step, version.state)
             engine.convicted = version.chain_state.convicted
-        if (work.advance or work.snapshot) and is_watched:
+        if work.advance or work.snapshot:
             check_state(self.history, step, engine.state)
             if step > self._watched:
                 self._watched = step
@@ -109,42 +122,30 @@ class Replayer:
         if stored is not None or not has_inputs:
             self.engine.advance(self._kept(record.step, "aggregate", stored))
             return
-        state = self._combine(record, self.engine.pieces_of([entry.worker for entry in record.entries]))
-        self.on_rebuilt(record, record.entries)
-        self.engine.apply(state)
-
-    def _combine(self, record: Record, pieces: Pieces, input_of: InputOf | None = None) -> Floats:
-        """The next state, before the optimizer's work."""
-        step = self.engine.step_on(pieces)
+        step = self.engine.next_step([entry.worker for entry in record.entries])
         with watched():
             combined = step.combine(self.engine.twins_in(record.entries))
-        state = self.engine.next_state(step, record.entries, combined, input_of)
+        state = self.engine.next_state(step, record.entries, combined)
         if hash_of(logged(state)) != record.outcome.aggregate:
             raise Damaged(record.step, "its inputs give another aggregate than the one in the record")
         self.on_combined(record, step, combined)
-        return state
+        self.engine.apply(state)
 
     def _prove(self, record: Record, inputs: "Inputs") -> None:
         """Recompute what each convicted worker signed for. The statements' form is `chain`'s to check."""
         self._prove_inputs(record, [c for c in record.convictions if c.signed.statement.kind != "slice"])
         for entries, convictions in seals_of(record):
             inputs.rebuild(entries)
-            self._prove_slices(
-                record, convictions, self.engine.pieces_of([entry.worker for entry in entries])
-            )
+            step = self.engine.next_step([entry.worker for entry in entries])
+            truths = hash_slices(step.combine(self.engine.twins_in(entries)))
+            for conviction in convictions:
+                _check_truth(record, conviction, truths[conviction.signed.statement.subject])
 
     def _prove_inputs(self, record: Record, convictions: Sequence[Conviction]) -> None:
         statements = [conviction.signed.statement for conviction in convictions]
         orders = [self.engine.recheck(said.subject, reset=said.given == NOTHING) for said in statements]
         for conviction, made in zip(convictions, self.engine.run(orders), strict=True):
             _check_truth(record, conviction, made.digest if made else NOTHING)
-
-    def _prove_slices(self, record: Record, convictions: Sequence[Conviction], pieces: Pieces) -> None:
-        """They are about one seal."""
-        twins = self.engine.twins_in(convictions[0].seal or record.entries)
-        truths = hash_slices(self.engine.step_on(pieces).combine(twins))
-        for conviction in convictions:
-            _check_truth(record, conviction, truths[conviction.signed.statement.subject])
 
     @staticmethod
     def _kept(step: int, what: str, data: T | None) -> T:
@@ -163,10 +164,10 @@ class Inputs:
     """What lies in the workers' slots for one step."""
 
     def __init__(
-        self, engine: Engine, roster: Roster, step: int, notes: Notes, craft: Callable[[Seen], int] | None
+        self, engine: Engine, roster: Roster, step: int, notes: Notes, final: Collection[int]
     ) -> None:
-        """`craft` gives the engine the vectors of a crafting that was made before."""
-        self._crafted_before = craft
+        """The inputs of `final` workers are written over their momenta."""
+        self._final = final
         assert engine.step == step - 1
         self._engine, self._roster, self._step, self._notes = engine, roster, step, notes
         self._held: Collection[int] = engine.lab.held(step)
@@ -181,14 +182,14 @@ class Inputs:
                 self._load(entry, data)
             else:
                 (held if entry.worker in self._held else plain).append(entry)
-        self.write_plain((entry.worker, entry.reset) for entry in plain)
+        self._write_plain((entry.worker, entry.reset) for entry in plain)
         for seen in dict.fromkeys(seen for entry in held for seen in self._notes.sights(entry.worker)):
             if pending := [entry for entry in self._wrong(held) if seen in self._notes.sights(entry.worker)]:
-                crafted = (self._crafted_before or self._craft)(seen) if seen else 0
+                crafted = self._craft(seen) if seen else 0
                 orders = [self._engine.order(e.worker, reset=e.reset, crafted=crafted) for e in pending]
                 self._made.update(zip((e.worker for e in pending), self._engine.run(orders), strict=True))
         # Crafting may have needed an honest input from before or after its momentum was reset.
-        self.write_plain((e.worker, e.reset) for e in entries if e.worker in self._plain)
+        self._write_plain((e.worker, e.reset) for e in entries if e.worker in self._plain)
         for entry in self._wrong(entries):
             raise Irreproducible(
                 self._step, f"the input of worker {entry.worker} does not come out as it committed"
@@ -209,10 +210,14 @@ class Inputs:
         self._made[entry.worker] = Made(*examine(self._engine.layout, slot)[1:], 0.0)
         self._plain.pop(entry.worker, None)
 
-    def write_plain(self, wanted: Iterable[tuple[int, bool]]) -> None:
+    def _write_plain(self, wanted: Iterable[tuple[int, bool]]) -> None:
         missing = {worker: reset for worker, reset in wanted if self._plain.get(worker) != reset}
-        made = self._engine.run(
-            [self._engine.order(worker, reset=reset) for worker, reset in missing.items()]
+        engine = self._engine
+        made = engine.run(
+            [
+                engine.overwrite(w) if w in self._final else engine.order(w, reset=reset)
+                for w, reset in missing.items()
+            ]
         )
         self._made.update(zip(missing, made, strict=True))
         self._plain.update(missing)
@@ -221,6 +226,6 @@ class Inputs:
         engine, resets = self._engine, set(seen.resets)
         visible = self._roster.visible(self._step, seen.workers)
         drafts = set(engine.lab.drafts(self._step)).intersection(visible)
-        self.write_plain((worker, worker in resets) for worker in visible if worker not in drafts)
+        self._write_plain((worker, worker in resets) for worker in visible if worker not in drafts)
         engine.run([engine.order(worker, reset=worker in resets, draft=True) for worker in drafts])
         return engine.craft(visible, drafts)

@@ -8,10 +8,8 @@ import errno
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from turncoat.bundle.disk import momentum_checkpoint_bytes
-from turncoat.bundle.needs import GIB, PYTORCH_BYTES, SIMULATED_INPUTS_PER_WORKER, engine_bytes
 from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, run_apart, tell
-from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
+from turncoat.protocol.manifest import FormatError, flaws_in
 from turncoat.replay.variables import blaming_variables, refuse_other_variables
 from turncoat.results.files import BUNDLE, SUMMARY_FILE
 from turncoat.results.summary import failed_to_repeat
@@ -19,13 +17,13 @@ from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.errors import Hindered
 from turncoat.spec.frozen.boundary import tidy_up
 from turncoat.system.failures import errno_of
-from turncoat.system.room import free_memory_bytes, usable_cores
+from turncoat.system.room import usable_cores
+from turncoat.verify.room import room_to_replay
 from turncoat.verify.stored_files import StoredFiles
 
 __all__ = ["CannotReproduce", "sample_steps", "verify"]
 
 MAX_PROBLEMS_SHOWN = 20
-ROOMY_SHARE = 0.8  # of the free memory, for a replay with all inputs at hand. By groups it is slower
 SAMPLE_STEPS = 4  # of each of the two cheap sorts
 
 
@@ -74,32 +72,17 @@ def sample_steps(spec: Spec, head: int) -> list[int]:
     return sorted({*spread, head})
 
 
-def room_to_replay(manifest: Manifest, bundle: Path, cores: int) -> int:
-    """How many workers to take at a time, or 0 if all fit. The model's activations are not counted.
-
-    Refuses at once what would be killed later.
-    """
-    from turncoat.replay.by_groups import batch_for
-
-    spec, size, free = manifest.spec, manifest.size, free_memory_bytes()
-    needed = engine_bytes(spec, size, min(cores, spec.workers))
-    room = free - needed + SIMULATED_INPUTS_PER_WORKER * momentum_checkpoint_bytes(spec, size) - PYTORCH_BYTES
-    if needed > ROOMY_SHARE * free and (batch := batch_for(manifest, bundle, max(0, room))):
-        return batch
-    if needed > free:
-        raise CannotReproduce(
-            f"The files are sound, but recomputing a step takes {needed / GIB:,.1f} GiB of memory, "
-            f"and {free / GIB:,.1f} GiB is free. Verify the run on a larger computer."
-        )
-    return 0
-
-
 def _verify(run: Path, named: list[int] | None, cores: int) -> list[str]:
     try:
         return _problems(run, named, cores)
     except (MemoryError, OSError, ImportError, RuntimeError, PluginError, Crashed) as error:
         if isinstance(error, Hindered):
             raise Killed(str(error)) from error
+        if errno_of(error) in (errno.ENOSPC, errno.EDQUOT):
+            raise CannotReproduce(
+                "The check ran out of disk. That says nothing against the run. "
+                "Set TMPDIR to a folder with more room."
+            ) from error
         if errno_of(error) != errno.ENOMEM:
             raise
         raise CannotReproduce(
@@ -132,9 +115,9 @@ def _problems(run: Path, named: list[int] | None, cores: int) -> list[str]:
     from turncoat.verify.recheck import recheck  # loads PyTorch
 
     with blaming_variables(run):
-        batch = room_to_replay(files.manifest, files.bundle, cores)
+        spill = room_to_replay(files.manifest, cores)
         problems = recheck(
-            files, sample_steps(files.manifest.spec, head) if named is None else named, cores, batch
+            files, sample_steps(files.manifest.spec, head) if named is None else named, cores, spill
         )
     if problems:
         refuse_other_variables(run, problems[0])

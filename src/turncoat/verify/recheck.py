@@ -14,23 +14,20 @@ from turncoat.host.aggregation.step import Step, hash_slices
 from turncoat.lab.notes import Notes, suspected_in
 from turncoat.process.clean_process import tell, watched
 from turncoat.protocol.audit import NOT_REPEATABLE
-from turncoat.protocol.entries import Entry
 from turncoat.protocol.record import Record
 from turncoat.protocol.statements import Signed, hash_of, is_authentic
-from turncoat.replay.by_groups import ReplayerByGroups
 from turncoat.replay.engine import Engine
 from turncoat.replay.plan import Goals, Work
 from turncoat.replay.replayer import Replayer
+from turncoat.replay.slots import Spill
 from turncoat.results.summary import over_bound
 from turncoat.system.processes.starter import fork_starter
+from turncoat.verify.progress import Progress
 from turncoat.verify.rescoring import Rescoring, evaluators_for
 from turncoat.verify.stored_files import StoredFiles
 
-PROGRESS_EVERY_S = 30.0
 
-
-def recheck(files: StoredFiles, named: Sequence[int], cores: int, batch: int) -> list[str]:
-    """With the inputs of only a `batch` of workers in memory, unless that is 0."""
+def recheck(files: StoredFiles, named: Sequence[int], cores: int, spill: Spill | None) -> list[str]:
     manifest = files.manifest
     fork_starter()  # for the evaluators, which then need not import PyTorch
 
@@ -38,11 +35,11 @@ def recheck(files: StoredFiles, named: Sequence[int], cores: int, batch: int) ->
         return [is_authentic(signed, manifest.public_keys) for signed in statements]
 
     pooled = min(cores, manifest.spec.workers), lambda _: [are_authentic]
-    with Engine(manifest, files.bundle, *pooled, batch=batch) as engine:
+    with Engine(manifest, files.bundle, *pooled, spill=spill) as engine:
         if hash_of(engine.state[1]) != manifest.model:
             return ["step 0: the initial model is not the one in the manifest"]
-        kind = _RecheckByGroups if batch else _Recheck
-        return kind(engine, files, named, Rescoring(files, evaluators_for(files, cores)), are_authentic).run()
+        rescoring = Rescoring(files, evaluators_for(files, cores))
+        return _Recheck(engine, files, named, rescoring, are_authentic).run()
 
 
 class _Recheck(Replayer):
@@ -58,7 +55,6 @@ class _Recheck(Replayer):
         self._files, self._named, self._rescoring = files, set(named), rescoring
         self._are_authentic = are_authentic  # a function of the engine's pool
         self._problems: list[str] = []
-        self._told_at = time.monotonic()
 
     def run(self) -> list[str]:
         files = self._files
@@ -74,12 +70,22 @@ class _Recheck(Replayer):
 
     def on_plan(self, plan: Sequence[Work]) -> None:
         tell(f"replaying {len(plan)} steps")
+        if (spill := self.engine.spill) and plan:
+            workers = self.engine.spec.workers
+            how = f"{workers:,} workers, {spill.batch or workers:,} at a time, up to step {plan[-1].step}"
+            tell(f"a pass of {how}. What does not fit in memory lies in {spill.folder}")
+        self._progress = Progress(plan, time.monotonic())
+
+    def on_done(self, work: Work) -> None:
+        if said := self._progress.after(work, time.monotonic()):
+            tell(said)
 
     def on_combined(self, record: Record, step: Step, combined: Combined) -> None:
         if Notes(self.history.lab(record.step)).suspected(record) != suspected_in(self.engine.spec, combined):
             self._problems.append(f"step {record.step}: its defense suspects others than its lab file says")
         if record.step not in self._named:
             return
+        self._check_audits(record)
         workers = [entry.worker for entry in record.entries]
         honest = np.flatnonzero([worker in self.roster.honest for worker in workers])
         matched = f"step {record.step}: {len(workers)} inputs and their aggregate match bit for bit"
@@ -96,9 +102,6 @@ class _Recheck(Replayer):
 
     def on_state(self, record: Record) -> None:
         self._rescoring.on_state(record.step, self.engine.state)
-        if time.monotonic() > self._told_at + PROGRESS_EVERY_S:
-            self._told_at = time.monotonic()
-            tell(f"replayed up to step {record.step}")
 
     def _check_owners(self, record: Record, combined: Combined) -> None:
         files, truths = self._files, hash_slices(combined)
@@ -112,10 +115,8 @@ class _Recheck(Replayer):
                     f"step {record.step}: owner {said.signer} did not sign slice {said.subject}"
                 )
 
-    def on_rebuilt(self, record: Record, entries: Sequence[Entry]) -> None:
+    def _check_audits(self, record: Record) -> None:
         """No false input may have passed an audit that a referee or an honest peer had to make."""
-        if record.step not in self._named:
-            return
         draw, honest = record.draw, self.roster.honest
         audited = {
             *draw.spot,
@@ -125,7 +126,7 @@ class _Recheck(Replayer):
         excused = honest if self.engine.spec.audit.expel else honest.union(record.caught)
         suspects = [
             entry
-            for entry in entries
+            for entry in record.entries
             if (record.escalated or entry.worker in audited) and entry.worker not in excused
         ]
         truths = self.engine.run([self.engine.recheck(entry.worker, reset=entry.reset) for entry in suspects])
@@ -134,7 +135,3 @@ class _Recheck(Replayer):
                 self._problems.append(
                     f"step {record.step}: the false input of worker {entry.worker} passed its audit"
                 )
-
-
-class _RecheckByGroups(_Recheck, ReplayerByGroups):
-    pass

@@ -59,6 +59,15 @@ def shared_zeros(size: int) -> tuple[int, memoryview]:
     return file, memoryview(room)[skipped : skipped + size]
 
 
+def map_over(memory: memoryview, descriptor: int) -> None:
+    """Show a file in the place of whole pages of a writable mapping."""
+    address, protection = (
+        ctypes.addressof(ctypes.c_ubyte.from_buffer(memory)),
+        mmap.PROT_READ | mmap.PROT_WRITE,
+    )
+    _map(address, len(memory), protection, mmap.MAP_SHARED | MAP_FIXED, descriptor, 0)
+
+
 def ask_for_huge_pages(memory: memoryview) -> None:
     """For whole huge pages of a writable mapping. No byte changes, and Linux is free to decline."""
     if len(memory) >= HUGE_PAGE_BYTES:
