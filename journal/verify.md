@@ -59,21 +59,27 @@ and otherwise `verify` says that it had no summary to check.
 The bundle holds code, so its hashes are checked before any of it runs. The checks without gradients also come
 before the probe. Otherwise a tampered run on another processor would read as "cannot reproduce here".
 
-## By groups
+## When the inputs do not fit
 
-A replay holds two inputs of each worker: 33 GiB for 8,192 workers of the main job, and 130 for 32,768.
+A replay holds two inputs of each worker: 33 GiB for 8,192 workers of the main job, and 62 GB for 512 workers of 60M parameters.
 
-| Option | Cost for a step of 16,384 workers |
+| Option | Cost |
 | --- | --- |
-| The inputs in a file | 24 GB written, and read again for each sum, slice by slice. It needs that much disk |
-| One step at a time, recomputing each group's chain for each sum | Quadratic in the steps |
-| One batch of workers at a time through all the steps, for each sum (chosen) | Two gradients for each worker, or six in a named step |
+| One batch of workers at a time through all the steps, for each sum (0.8.0) | No disk, and two to six gradients for each input while the aggregates are stored. Each thinned aggregate begins again at step 1, so a finished run is [quadratic](bugs/verify-by-groups-is-quadratic.md). Only for weighted means |
+| The same, with the momenta in a file between stages | Linear, but still seven gradients for each input, and the file besides. Judged on paper |
+| Storing each conviction's model and momentum | 300 MB for each step with a conviction at 60M parameters, and no help for a named step. Judged on paper |
+| All inputs in a file | Twice the disk that is needed, and the kernel writes out even what would have fitted |
+| **An input over its momentum, and only the rest in a file** (chosen) | One gradient for each input. It works for every defense and attack, since the plain replay runs unchanged |
 
-The models are stored, so an honest worker's chain needs nobody else's. The defense and the attack run unchanged on `AskedPieces`, which ends them at their first
-question without an answer. A pass answers the open questions of all steps at once, and they run again. Sums of groups are integers, so the bits are the same.
-A thinned aggregate ends such a stage, so replaying many of those by groups is quadratic. Other defenses need all pieces of a slice together, and still need the memory.
+No replay can do without that room where the aggregates are thinned: the next model needs every input, and the next input its momentum.
 
-Alone on 32 cores, on bec13aac, told that 14 GiB were free: steps 1 and 2 of 3, with 16,384 workers of the main job, verified in 52 s and took 3.0 GiB. Each further step that shares the passes holds 64 MB or more, up to 3 GiB.
+An honest input that the record admits is the last use of its momentum, since proofs come first. Attackers keep two slots, which their audits read, and so does a worker whose
+momentum was reset in that step. Honest workers have the first slots, so memory holds those that are in use, and the file takes disk only where it is written.
+
+The kernels go slice by slice, which takes a few pages from each input in turn. Distances and integer sums are therefore made by groups of workers, with the same bits, so that the file is read in order.
+Order statistics and distances between pairs need all inputs of a slice, and leave the paging to the kernel.
+
+The time that is left is told from the pace so far, by the inputs that the plan still holds. Timing a gradient beforehand would miss the defense and the disk.
 
 ## What the main job's seconds go to
 
