@@ -58,6 +58,7 @@ def test_a_job_that_is_scored_twice_has_one_ending(tmp_path, monkeypatch, status
 def test_a_machine_keeps_the_logs_of_every_stay_until_a_day_after_the_jobs_end(tmp_path):
     job = replace(RUNNING, run="1-0123abcd", ended=None)
     table, folder = SimpleNamespace(jobs={job.id: job}), tmp_path / "runs" / job.run
+    table.jobs_and_last_id = lambda: (table.jobs, 1)
     hosts = Hosts(None, table, MagicMock(folder=tmp_path, host_folder=lambda _: folder), None)
     for stay in "abc":
         (folder / "adopted").mkdir(parents=True)
@@ -71,3 +72,13 @@ def test_a_machine_keeps_the_logs_of_every_stay_until_a_day_after_the_jobs_end(t
     table.jobs[job.id] = replace(job, ended=1.0)
     hosts.drop_old_logs()
     assert not logs.exists()
+
+
+def test_a_deleted_jobs_logs_go_at_once_and_those_of_a_job_that_is_not_known_yet_stay(tmp_path):
+    jobs = {"1": replace(RUNNING, phase="deleting"), "3": replace(RUNNING, phase="closed")}
+    for number in "1234":
+        (tmp_path / f"logs/{number}-0123abcd").mkdir(parents=True)
+        (tmp_path / f"logs/{number}-0123abcd/host.log").touch()
+    table = SimpleNamespace(jobs_and_last_id=lambda: (jobs, 3))
+    Hosts(None, table, MagicMock(folder=tmp_path), None).drop_old_logs()
+    assert sorted(folder.name[0] for folder in (tmp_path / "logs").iterdir()) == ["3", "4"]

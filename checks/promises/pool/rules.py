@@ -180,8 +180,7 @@ def cancels_and_deletions(pool: Pool) -> Cases:
             if pool.aftermath and pool.aftermath.time > pool.due(
                 request.answered, request.answered, CLEARED_S
             ):
-                held = (folder for folder in pool.aftermath.folders if f"/{job}-" in folder)
-                left = [folder for folder in held if "/logs/" not in folder]  # hosts' logs stay for a day
+                left = [folder for folder in pool.aftermath.folders if f"/{job}-" in folder]
                 yield not left, f"job {job} was deleted, and {left} are left"
 
 

@@ -315,6 +315,8 @@ def build_bundle(
                 if watcher and (of_steps := {name: files[name] for name in files if name != spec.data.file}):
                     watcher.learn()
                     watcher.freeze(draft, of_steps, given)
+                if watcher:
+                    watcher.keep_written(draft, files)
             if task.examples != task.stored_examples and sandbox.MARK not in os.environ:
                 from turncoat.training.prepare import with_settled_source
 

@@ -8,9 +8,10 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
+from itertools import filterfalse
 from pathlib import Path
 
-from turncoat.spec.frozen.index import LOADER_FILE
+from turncoat.spec.frozen.index import LOADER_FILE, Frozen
 from turncoat.system.hangs import held_up
 from turncoat.system.scratch import new_scratch, temporary_root, written_in
 
@@ -36,6 +37,24 @@ def turn_in(folder: str, is_alone: bool) -> Iterator[None]:
             fcntl.flock(held, fcntl.LOCK_EX if is_alone else fcntl.LOCK_SH)
             stack.callback(fcntl.flock, held, fcntl.LOCK_UN)  # also for any fork that still has it
         yield
+
+
+@contextmanager
+def with_outputs(frozen: Frozen, shadow: Path | None) -> Iterator[None]:
+    """They exist for a `load` in the researcher's folder too. Those that it leaves empty there go again."""
+    made = []
+    for place in filterfalse(os.path.isdir, frozen.outputs):
+        folder = Path(f"{shadow or ''}{place}")
+        for each in filterfalse(Path.exists, reversed([folder, *folder.parents])):
+            with suppress(OSError):
+                each.mkdir()
+                made += [each] if shadow or each.is_relative_to(frozen.folder) else []
+    try:
+        yield
+    finally:
+        for each in reversed(made):
+            with suppress(OSError):
+                each.rmdir()
 
 
 def set_aside(places: Iterable[str], watch: Path) -> dict[str, str]:

@@ -22,6 +22,7 @@ from turncoat.bundle.loaded import (
     shadow_of_checks,
     stamps,
     turn_in,
+    with_outputs,
     within_limit,
     written_in_copy,
     written_in_shadow,
@@ -130,7 +131,8 @@ class Watcher:
             examples = load()
             self._take(written_in_copy(self._folder))
         elif self._is_check or is_only_tried.get():
-            examples = load()
+            with with_outputs(self.frozen, shadow_of_checks()):
+                examples = load()
             self._take(written_in_shadow())
         else:
             examples = self._load_in_place(publish, load)
@@ -175,7 +177,7 @@ class Watcher:
             with turn_in(folder, is_alone=False):
                 before = self._stamps()
                 try:
-                    with only_trying():
+                    with only_trying(), with_outputs(self.frozen, shadow_of_checks()):
                         publish()
                         examples = load()
                 except (PluginError, SpecError):
@@ -189,7 +191,8 @@ class Watcher:
                     publish()
         with turn_in(folder, is_alone=True):
             first, self._first_stamps = self._first_stamps, {}  # if it fails, its own writes are not to blame
-            before, examples, self._first_stamps = self._stamps(), load(), first
+            with with_outputs(self.frozen, None):
+                before, examples, self._first_stamps = self._stamps(), load(), first
             self._loaded = set_aside(self._written_since(before), self._folder)
         return examples
 
@@ -324,10 +327,6 @@ class Watcher:
         frozen.uncompared = uncompared(frozen, store, spec)
         name, index = encode_index(frozen)
         (store / name).write_bytes(index)
-        if sandbox.MARK not in os.environ:
-            self._keep_output(
-                bundle.with_name(SCRATCH), {places[name] for name in places if may_poison(Path(name))}
-            )
 
     @contextmanager
     def blaming_saves(self) -> Iterator[None]:
@@ -347,10 +346,15 @@ class Watcher:
                 advice = "Give the command again."
                 raise SpecError(self.frozen.shown(place), f"was saved while the run started. {advice}")
 
-    def _keep_output(self, scratch: Path, plugins: set[str]) -> None:
-        for root in (Path(root) for root, plugin, *_ in self._notes() if plugin in plugins):
-            for place, file in written_in(root).items():
-                (kept := Path(f"{scratch}/poison-{root.name}{place}")).parent.mkdir(
+    def keep_written(self, bundle: Path, files: Mapping[str, str]) -> None:
+        """What the run's own calls of `load` and `poison` wrote in copies. A job keeps only `outputs`."""
+        attacks = {self.frozen.plugins[file] for name, file in files.items() if may_poison(Path(name))}
+        roots = [Path(root) for root, plugin, *_ in self._notes() if plugin in attacks]
+        written = {f"poison-{root.name}": written_in(root) for root in roots}
+        is_job = sandbox.MARK in os.environ
+        for process, places in (written | {"load": written_in_copy(self._folder)}).items():
+            for name, file in self.frozen.outputs_among(places) if is_job else places.items():
+                (kept := Path(f"{bundle.with_name(SCRATCH)}/{process}/{name}")).parent.mkdir(
                     parents=True, exist_ok=True
                 )
                 shutil.copy2(file, kept)

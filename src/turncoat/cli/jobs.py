@@ -166,8 +166,13 @@ def fetch(
 
 
 def _fetch(client: "Client", job_id: str, out: Path) -> Path:
+    from turncoat.client.fetched import lack_in
+
     with FetchDisplay(job_id) as display:
-        return client.fetch(job_id, out, display.show)
+        folder = client.fetch(job_id, out, display.show)
+    if lack := lack_in(folder):
+        print(f"job {job_id}: {lack}", file=sys.stderr)
+    return folder
 
 
 def cancel(job_id: Id, cluster: Cluster = None, token: Token = None, everything: All = False) -> None:

@@ -4,7 +4,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from turncoat.protocol.manifest import FormatError, read_manifest
-from turncoat.queue.errors import FETCHED_EARLY
+from turncoat.queue.errors import FETCHED_EARLY, LACK_FILE
 from turncoat.queue.job import JobView
 from turncoat.results.files import BUNDLE, read_steps, read_written_status
 
@@ -13,6 +13,13 @@ def is_run_of(job: JobView, folder: Path) -> bool:
     with suppress(OSError, FormatError):
         return job.run == read_manifest(folder / BUNDLE)[0].run
     return False
+
+
+def lack_in(folder: Path) -> str:
+    """What the job's outputs lacked when it was fetched."""
+    with suppress(FileNotFoundError):
+        return (folder / LACK_FILE).read_text().strip()
+    return ""
 
 
 def is_whole(job: JobView, folder: Path) -> bool:
@@ -28,5 +35,6 @@ def is_whole(job: JobView, folder: Path) -> bool:
         else:  # as of a job that could not be scored
             has_ended = job.state in ("failed", "cancelled") and job.accuracy is None and not job.measure
             has_ended &= status is not None and not status.reason.startswith(FETCHED_EARLY)
+        has_ended &= job.reason.endswith(lack_in(folder))  # or more outputs have arrived since
         return has_ended and not stored.storage_problems() and stored.head >= job.step
     return False

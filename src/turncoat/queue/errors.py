@@ -2,6 +2,8 @@
 
 FETCHED_EARLY = "fetched while job"  # begins the reason in such a copy's status
 BEING_STORED = "results are being stored"  # in a `NotNow` that is worth a longer wait
+OUTPUTS_LACK = "its outputs lack"  # begins the end of a closed job's reason
+LACK_FILE = "outputs/lacking.txt"  # has that in a fetched run
 
 
 class RequestError(Exception):

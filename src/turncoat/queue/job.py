@@ -21,6 +21,7 @@ NODE_FOLDER = "node"  # of the queue's files, within a machine's folder
 
 Phase = Literal["queued", "running", "paused", "closing", "closed", "deleting"]
 Outcome = Literal["finished", "diverged", "failed", "cancelled"]
+Loss = Literal["wiped", "cut", "unreadable", "crashed"]  # of outputs
 JobState = Literal["queued", "starting", "running", "stalled", "paused", Outcome]
 OUTCOMES: dict[str, Outcome] = {"finished": "finished", "diverged": "diverged", "failed": "failed"}  # of runs
 
@@ -95,7 +96,10 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     accuracy: float | None = None
     measure: Measure | None = None  # if that is not its accuracy
     overflow: str = ""  # such as "rmse ∞", in place of a measure that is no number
-    results: dict[str, str] = {}  # file name: blob
+    results: dict[str, str] = {}  # file name: blob. Until it closes, only packs of outputs
+    outputs_due: dict[str, int] = {}  # stay: the machine that has yet to hand it over (files/outbox.py)
+    outputs_size: dict[int, tuple[int, int]] = {}  # machine: the bytes and files that it has handed over
+    outputs_lost: dict[Loss, tuple[int, ...]] = {}  # the machines where that has happened
     logs: tuple[Segment, ...] = ()  # what a majority of keepers has of them, until it closes
     closed: float = 0.0  # by the latest of the keepers' clocks
 
@@ -116,6 +120,10 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def live(self) -> bool:
         return self.phase not in ("closed", "deleting")
+
+
+def id_of(run: str) -> str:
+    return run.partition("-")[0]
 
 
 def place_in_line(job: Job) -> tuple[int, bool]:

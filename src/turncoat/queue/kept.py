@@ -57,6 +57,10 @@ class Kept:
     def started(self) -> list[Job]:
         return [job for job in self.jobs.values() if job.started and job.live]
 
+    @cached_property
+    def with_outputs_due(self) -> list[Job]:
+        return [job for job in self.jobs.values() if job.outputs_due]
+
     def unchanged(self, key: str) -> Condition:
         return etcd.revision_is(key, self.revisions.get(key, 0))
 

@@ -60,6 +60,7 @@ CALENDAR = "queue/calendar"
 BOARD = f"{NOW}board"
 
 SILENT_S = 3.5  # a node that writes nothing for this long is down
+AWAY_S = 15.0  # and after this long nobody waits for its outputs
 BLIND_S = 1.0  # a longer gap between our own refreshes does not count against the others
 READ_S = 2.0
 HEALTHS_FRESH_S = 0.5
@@ -223,9 +224,15 @@ class QueueTable:
         return kept.jobs, kept.last_id
 
     def jobs_on(self, machine: int, count: int) -> list[str]:
-        """The running ones that need it, in a cluster of so many machines."""
+        """Those that run on it, in a cluster of so many machines, or await their outputs from it."""
         running = [job for job in self.kept.started if job.phase == "running"]
-        return [job.id for job in running if machine in (*job.placed(count), *job.leaving)]
+        jobs = [job.id for job in running if machine in (*job.placed(count), *job.leaving)]
+        return [*dict.fromkeys(jobs + (self.owed_by(machine) if machine in self.up(AWAY_S) else []))]
+
+    def owed_by(self, machine: int) -> list[str]:
+        """The jobs whose outputs it has yet to hand over."""
+        due = (job for job in self.kept.with_outputs_due if job.phase != "deleting")
+        return [job.id for job in due if machine in job.outputs_due.values()]
 
     def change_roster(self, change: Callable[[MachineRoster], MachineRoster], by: Grant | None) -> None:
         while True:
@@ -289,6 +296,20 @@ class QueueTable:
         fence = self._fence()
         store()
         return self._swap(job, replace(job, **fields), when=[fence])
+
+    def amend(
+        self, job_id: str, change: Callable[[Job], Job | None], store: Callable[[], None] | None = None
+    ) -> None:
+        """Change a job, whatever else changes it meanwhile, until `change` finds nothing to do.
+
+        `store` is as for `name_blobs`.
+        """
+        fence: list[Condition] = []
+        while (job := self.jobs.get(job_id)) and (new := change(job)):
+            if store and (newest := [self._fence()]) != fence:
+                fence = newest
+                store()
+            self._swap(job, new, when=fence)
 
     def raise_fence(self) -> None:
         """Afterwards the copy names every blob that was stored before this call and will ever be named."""

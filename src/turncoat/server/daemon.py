@@ -57,6 +57,7 @@ MAX_TIDY_GAP_S, MAX_RESTORE_GAP_S = 60.0, 3.0
 PROBE_EVERY_S, DISK_EVERY_S = 2.0, 0.5
 WAKE_EVERY_S, MAX_WAKE_GAP_S = 3.0, 7.0
 RETENTION_EVERY_S = 3.0
+LAST_HAND_OVER_S = 25.0  # of outputs, as the node stops
 
 log = logging.getLogger(__name__)
 
@@ -110,6 +111,7 @@ class NodeDaemon:
             self._list_processes: TICK_S,
             self._restore_live: FILES_EVERY_S,
             self._keep_files: FILES_EVERY_S,
+            self._hand_over: QUEUE_EVERY_S,
             self._scrub: FILES_EVERY_S,
             self._fitness.try_disk: DISK_EVERY_S,
             self._fitness.try_temporary_folder: DISK_EVERY_S,
@@ -128,6 +130,11 @@ class NodeDaemon:
             self._stopping.set()
             await asyncio.to_thread(self._sign_off)
         self._job_actions.close()
+        self._hosts.stop()
+        deadline = time.monotonic() + LAST_HAND_OVER_S
+        if self._replaced is None or isinstance(self._replaced, Removed):
+            self._job_actions.outbox.close(deadline)
+            self._hosts.outbox.close(deadline)
         return self._replaced
 
     def _repeat(self, duty: Callable[[], None], every_s: float) -> None:
@@ -170,7 +177,8 @@ class NodeDaemon:
             self._hosts.tick()
 
     def _is_needed(self) -> bool:
-        return bool(self._hosts.hosted() or self._table.jobs_on(self._index, len(self._cluster.machines)))
+        jobs = self._table.jobs_on(self._index, len(self._cluster.machines))
+        return bool(self._hosts.hosted() or jobs or self._table.owed_by(self._index))
 
     def _on_roster(self, roster: MachineRoster) -> None:
         own = self._cluster.machines[self._index]
@@ -277,6 +285,11 @@ class NodeDaemon:
             self._upkeep.tidy()
             self._hosts.drop_old_logs()
             self._rest_after(began_s)
+
+    def _hand_over(self) -> None:
+        if self._has_read.is_set() and not why_waiting(self._table, self._index):
+            self._hosts.outbox.tick()
+            self._job_actions.outbox.tick()
 
     def _scrub(self) -> None:
         if self._has_read.is_set():

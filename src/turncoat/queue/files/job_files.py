@@ -143,10 +143,11 @@ class JobFiles:
         )
 
     def restore(self, job: Job) -> None:
-        """Get what is missing or known to be damaged. A keeper's saved logs count too."""
+        """Get what is missing or known to be damaged. A keeper's saved logs and outputs count too."""
         self._complete(job, lambda path: False)
         if self._keeper:
-            self._get([each.name for each in job.logs if not self.blobs.has(each.name)], ())
+            saved = [*(each.name for each in job.logs), *job.results.values()]
+            self._get([name for name in saved if not self.blobs.has(name)], ())
 
     def copy_logs(self, job: Job, sources: Iterable[int] = (), fresh_s: float = 0.0) -> None:
         """Give a live job's logs their saved lines, and the furthest tails that the sources have."""
@@ -201,7 +202,7 @@ class JobFiles:
             if job.bundle is None:
                 files = {PACKAGE_FILE: job.package} if keeps_package(job) else {}
             else:
-                files = job.results | self.bundle_of(job)
+                files = ({} if job.live else job.results) | self.bundle_of(job)
             wrong = {
                 path: name
                 for path, name in files.items()

@@ -1,100 +1,104 @@
-"""What a job's plug-ins wrote in its relative `outputs`, on the way from its machines to whoever fetches it.
+"""What a job's plug-ins wrote in its relative `outputs`, as the keepers store it.
 
-Each process of a plug-in has its own folder below `scratch/`. A host's is set aside with its logs. As the job
-closes, each machine packs what it has into one blob, which becomes one of the job's results. The job's code
-chose every name there, so no link is followed.
+Each machine has one *pack* among the job's results: a compressed tar stream without an end, so that a later
+hand-over only appends. The job's code chose every name there, so no link is followed.
 """
 
+import gzip
 import os
+import shutil
 import tarfile
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-from msgspec import Struct
+from msgspec.structs import replace
 
-from turncoat.queue.errors import NotNow
+from turncoat.queue.errors import OUTPUTS_LACK
 from turncoat.queue.files.job_files import JobFiles
-from turncoat.queue.files.peers import Peers, Silent
-from turncoat.queue.job import Job
-from turncoat.results.files import BUNDLE
-from turncoat.spec.frozen.boundary import SCRATCH
-from turncoat.spec.frozen.index import FOLDER, read_index
-from turncoat.system.scratch import written_in
+from turncoat.queue.job import Job, Loss
 
 OUTPUTS = "outputs"  # in a fetched run
-MOST_BYTES = 256 << 20  # of one job on one machine
-PACK_S = 60.0
+MOST_BYTES, MOST_FILES = 256 << 20, 1_000_000  # of one job from one machine
+_AWAY = "whatever is still on {}"
+_LOSSES: dict[Loss, str] = {
+    "wiped": "whatever was on the lost disk of {}",
+    "cut": f"what is beyond {MOST_BYTES >> 20} MiB or {MOST_FILES:,} files on {{}}",
+    "unreadable": "files that cannot be read on {}",
+    "crashed": "any writes that a crash has undone on {}",
+}
 
 
-class Packed(Struct):
-    blob: str = ""  # none if there is no file
-    is_whole: bool = True
+class Pack(NamedTuple):
+    machine: int
+    before: str | None  # the blob that it goes on from
+    blobs: list[str]  # its own, unless it adds nothing
+    size: tuple[int, int]  # the bytes and the number of all its files
+    losses: set[Loss]
 
+    def added_to(self, job: Job) -> Job:
+        if self.blobs:
+            results = job.results | {_name_of(self.machine): self.blobs[0]}
+            job = replace(job, results=results, outputs_size=job.outputs_size | {self.machine: self.size})
+        lost = {each: tuple(sorted({*job.outputs_lost.get(each, ()), self.machine})) for each in self.losses}
+        return replace(job, outputs_lost=job.outputs_lost | lost)
 
-class Gathered(NamedTuple):
-    results: dict[str, str]  # each with its blob, which is then here
-    cut: set[int]  # machines that had too much
-    silent: dict[int, str]  # and those that have handed nothing over, with why
+    def follows(self, job: Job) -> bool:
+        return job.results.get(_name_of(self.machine)) == self.before
 
 
 def is_pack(result: str) -> bool:
     return result.startswith(f"{OUTPUTS}-")
 
 
-def set_aside(host_folder: Path, logs: Path) -> None:
-    with suppress(FileNotFoundError):
-        (host_folder / SCRATCH).rename(logs / f"{SCRATCH}-{os.urandom(4).hex()}")
-
-
-def pack(job_files: JobFiles, job: Job, machine: int) -> Packed:
-    """This machine's, once its host has gone."""
-    disk = job_files.folder.parent
-    if (disk / "runs" / job.run).exists():
-        raise NotNow("its host has yet to end")
-    places = [*(disk / "logs" / job.run).glob(f"{SCRATCH}-*"), job_files.live_folder(job.run) / SCRATCH]
-    processes = [each for place in filter(_is_folder, places) for each in filter(_is_folder, place.iterdir())]
-    if not (processes and (frozen := read_index(job_files.complete_for_pages(job) / BUNDLE / FOLDER))):
-        return Packed()
-    room_bytes, is_whole = MOST_BYTES, True
+def pack(job_files: JobFiles, job: Job, machine: int, files: Iterable[tuple[str, str]]) -> Pack:
+    """That machine's, with these files too. Each comes with its name, as `/PROCESS/PATH`."""
+    before, losses = job.results.get(_name_of(machine)), set[Loss]()
+    size, count = first = job.outputs_size.get(machine, (0, 0))
     with job_files.blobs.scratch() as scratch:
-        with tarfile.open(scratch / OUTPUTS, "w", dereference=True) as archive:
-            for process in sorted(processes):
-                for place, file in sorted(written_in(process).items()):
-                    if not frozen.is_output(place):
-                        continue
-                    if (size := tarfile.RECORDSIZE + Path(file).stat().st_size) > room_bytes:
-                        is_whole = False
-                        continue
-                    name = place.removeprefix(f"{frozen.folder}/").lstrip("/")
-                    archive.add(file, f"{OUTPUTS}/{machine}/{process.name}/{name}")
-                    room_bytes -= size
-        return Packed(job_files.blobs.adopt(scratch / OUTPUTS) if room_bytes < MOST_BYTES else "", is_whole)
-
-
-def gather(job_files: JobFiles, peers: Peers, job: Job, machines: list[int]) -> Gathered:
-    found = Gathered({}, set(), {})
-    for machine in machines:
-        try:
-            with peers.ask(machine, "POST", f"outputs/{job.id}", work_s=PACK_S) as answer:
-                packed = msgspec.json.decode(answer.read(), type=Packed)
-            if packed.blob:
-                job_files.need(packed.blob, [machine])
-                found.results[f"{OUTPUTS}-{machine}.tar"] = packed.blob
-            found.cut.update([] if packed.is_whole else [machine])
-        except (Silent, NotNow) as error:
-            found.silent[machine] = str(error)
-    return found
+        if before:
+            shutil.copyfile(job_files.need(before), scratch / OUTPUTS)
+        with gzip.GzipFile(scratch / OUTPUTS, "ab", compresslevel=1, mtime=0) as archive:
+            for name, file in files:
+                if size + os.lstat(file).st_size > MOST_BYTES or count == MOST_FILES:
+                    losses.add("cut")
+                    continue
+                try:
+                    data = Path(file).read_bytes()
+                except PermissionError:
+                    losses.add("unreadable")
+                    continue
+                member = tarfile.TarInfo(f"{OUTPUTS}/{machine}{name}")
+                member.size = len(data)
+                archive.writelines([member.tobuf(), data, bytes(-len(data) % tarfile.BLOCKSIZE)])
+                size, count = size + len(data), count + 1
+        blobs = [job_files.blobs.adopt(scratch / OUTPUTS)] if (size, count) != first else []
+    return Pack(machine, before, blobs, (size, count), losses)
 
 
 def files_in(packed: Path) -> Iterator[tuple[Path, bytes]]:
     with tarfile.open(packed) as archive:
-        for member in archive:
+        while member := archive.next():
             if contents := archive.extractfile(member):
                 yield Path(member.name), contents.read()
+            archive.members.clear()  # type: ignore[attr-defined]
 
 
-def _is_folder(path: Path) -> bool:
-    return path.is_dir() and not path.is_symlink()
+def lack_of(job: Job) -> str:
+    """For a job that closes or has closed. Empty if its outputs are whole."""
+    lacks = [(_AWAY, sorted({*job.outputs_due.values()}))]
+    lacks += [(text, [*job.outputs_lost.get(loss, ())]) for loss, text in _LOSSES.items()]
+    said = [
+        text.format(f"machine{'s' * (len(machines) > 1)} {', '.join(map(str, machines))}")
+        for text, machines in lacks
+        if machines
+    ]
+    return f"{OUTPUTS_LACK} {', and '.join(said)}" if said else ""
+
+
+def with_lack(reason: str, job: Job) -> str:
+    return "; ".join(filter(None, [reason, lack_of(job)]))
+
+
+def _name_of(machine: int) -> str:
+    return f"{OUTPUTS}-{machine}.tar.gz"

@@ -168,6 +168,7 @@ class Upkeep:
                 unused = job_id.isdecimal() and int(job_id) <= last_id
             elif folder != files.folder_of(job):
                 unused = not job.live and (not self._keeper or job.bundle is None or files.holds(job))
+                unused &= self._index not in job.outputs_due.values()  # a scorer's may lie there
             else:
                 unused = not (self._keeper or job.live) and time.time() - folder.stat().st_mtime > GUEST_S
             if unused:

@@ -3,7 +3,8 @@
 Without a quorum nothing changes, so a machine that is cut off leaves its hosts as they are. A paused
 job's host gets SIGTERM, which makes it save its workers' momenta. One whose job has got other
 machines is told of them, and goes on. An ended job's host leaves by itself; its logs are
-then kept for a day in `logs/RUN`, and the rest of its folder goes. So does that of a job that moved.
+then kept in `logs/RUN` for a day, or until the job is deleted. Its outputs go to the `Outbox`, and then
+the rest of its folder goes. So does that of a job that moved.
 If it comes back, the logs of each earlier stay end up in `logs/RUN/stay-N`.
 """
 
@@ -15,6 +16,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.host.lineup import Lineup
@@ -25,12 +27,13 @@ from turncoat.protocol.timing import Timing
 from turncoat.queue.errors import NotNow
 from turncoat.queue.failures import JobFailures
 from turncoat.queue.files.job_files import JobFiles
-from turncoat.queue.files.outputs import set_aside
+from turncoat.queue.files.outbox import Outbox
 from turncoat.queue.files.own_folders import is_of_a_job
-from turncoat.queue.job import Job
+from turncoat.queue.job import Job, id_of
 from turncoat.queue.policy.demand import SHORTEST_STEP_S
 from turncoat.queue.table import QueueTable
 from turncoat.results.files import BUNDLE
+from turncoat.spec.frozen.boundary import SCRATCH
 from turncoat.system.files import sync
 from turncoat.system.scratch import remove_tree
 from turncoat.worker.adoptions import ADOPTED_FOLDER, mend_logs
@@ -68,6 +71,7 @@ class Hosts:
         self._starting = threading.Lock()
         self._failures, self._tending = JobFailures(), f"hosting it on machine {machine.index}"
         self.problems: dict[str, str] = {}
+        self.outbox = Outbox(table, job_files, machine.index, "host", self._scratches, self._is_at_work)
 
     def tick(self) -> None:
         self._chores = {run: chore for run, chore in self._chores.items() if not chore.done()}
@@ -97,10 +101,14 @@ class Hosts:
             if self._machine.host_state(run) != "running" or time.monotonic() - ended_at > leave_s:
                 self._do(run, partial(self._retire, run))
 
+    def stop(self) -> None:
+        for run in self._ids.copy():
+            self._machine.stop_host(run)
+
     def hosted(self) -> list[str]:
         """The jobs whose host holds memory here."""
         ids = self._ids.copy()
-        return [ids[run] for run in ids if self._machine.host_state(run) in ("running", "stopping")]
+        return [ids[run] for run in ids if self._is_at_work(run)]
 
     def ended(self) -> list[str]:
         """The jobs whose host has seen the end of its run."""
@@ -123,15 +131,25 @@ class Hosts:
         """Why the host of a job cannot start here, or keeps failing."""
         problems = self._machine.host_troubles() | self.problems
         return self._failures.shown() | {
-            _id_of(run): text[-MAX_PROBLEM_LENGTH:] for run, text in problems.items()
+            id_of(run): text[-MAX_PROBLEM_LENGTH:] for run, text in problems.items()
         }
 
     def drop_old_logs(self) -> None:
-        before = time.time() - KEEP_LOGS_S
+        """And those of deleted jobs."""
+        before, (jobs, last_id) = time.time() - KEEP_LOGS_S, self._table.jobs_and_last_id()
         for folder in filter(is_of_a_job, self._machine.folder.glob("logs/*")):
-            job = self._table.jobs.get(_id_of(folder.name))
-            if folder.stat().st_mtime < before and (job is None or (job.ended or math.inf) < before):
+            job = jobs.get(job_id := id_of(folder.name))
+            is_old = folder.stat().st_mtime < before and (job is None or (job.ended or math.inf) < before)
+            if is_old or (job.phase == "deleting" if job else int(job_id) <= last_id):
                 remove_tree(folder)
+
+    def _is_at_work(self, run: str) -> bool:
+        return self._machine.host_state(run) in ("running", "stopping")
+
+    def _scratches(self, run: str) -> list[Path]:
+        """With those that release 0.8.0 has set aside."""
+        earlier = (self._machine.folder / "logs" / run).glob(f"{SCRATCH}-*")
+        return [*earlier, self._machine.host_folder(run) / SCRATCH]
 
     def _tend(self, job: Job) -> None:
         run, placement = job.run, self._placement(job)
@@ -173,15 +191,16 @@ class Hosts:
                 share = min(1.0, wanted / sum(listed[machine].cores for machine in lineup.machines))
                 cores = math.ceil(share * listed[self._machine.index].cores)
                 self._ids[job.run] = job.id
-                bundle, check = self._job_files.folder_of(job) / BUNDLE, partial(self._check_files, job)
+                bundle, check = self._job_files.folder_of(job) / BUNDLE, partial(self._prepare, job)
                 self.problems.pop(job.run, None)
                 self._machine.start_host(job.run, bundle, cores, lineup, check=check, edition=job.edition)
 
-    def _check_files(self, job: Job) -> None:
+    def _prepare(self, job: Job) -> None:
         try:
             self._job_files.complete(job)
         except NotNow as error:
             raise OSError(str(error)) from error
+        self.outbox.begin(job)
 
     def _do(self, run: str, chore: Callable[[], object]) -> None:
         def attempt() -> None:
@@ -192,9 +211,7 @@ class Hosts:
                 self.problems[run] = f"run {run} cannot start here: {error}"
                 time.sleep(RETRY_S)
             except Exception as error:
-                self._failures.note(
-                    _id_of(run), f"handling its files on machine {self._machine.index}", error
-                )
+                self._failures.note(id_of(run), f"handling its files on machine {self._machine.index}", error)
                 time.sleep(RETRY_S)
 
         if run not in self._chores:
@@ -202,11 +219,12 @@ class Hosts:
 
     def _retire(self, run: str) -> None:
         folder, logs = self._machine.host_folder(run), self._machine.folder / "logs" / run
+        self._machine.stop_host(run, 0.0)
+        if (job := self._table.jobs.get(id_of(run))) and self.outbox.needs_scratch(job):
+            return
         try:
             logs.mkdir(parents=True, exist_ok=True)
             mend_logs(folder / ADOPTED_FOLDER)
-            if (job := self._table.jobs.get(_id_of(run))) and job.has_outputs:
-                set_aside(folder, logs)
             earlier = next(stay for n in itertools.count(1) if not (stay := logs / f"stay-{n}").exists())
             for path in [path for pattern in LOG_PATTERNS for path in folder.glob(pattern)]:
                 if (logs / path.name).exists():
@@ -221,7 +239,3 @@ class Hosts:
             self._ids.pop(run, None)
             self._placed.pop(run, None)
             self._ended_at.pop(run, None)
-
-
-def _id_of(run: str) -> str:
-    return run.partition("-")[0]

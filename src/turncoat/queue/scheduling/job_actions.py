@@ -20,6 +20,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from turncoat.bundle.bundle import plugin_files
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
@@ -34,14 +35,14 @@ from turncoat.queue.access import name_of_secret
 from turncoat.queue.errors import NotNow
 from turncoat.queue.files import job_logs, outputs
 from turncoat.queue.files.job_files import JobFiles
-from turncoat.queue.files.peers import Peers
+from turncoat.queue.files.outbox import Outbox
 from turncoat.queue.job import OUTCOMES, Job, Measure, Outcome, Pace, Speed
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.disks import disk_of_job
 from turncoat.queue.policy.widths import TIMED_STEPS
 from turncoat.queue.scheduling.retention import latest_time
 from turncoat.queue.scheduling.scorer import PATIENCE_S, SupervisedScorer, write_ending
-from turncoat.queue.table import QueueTable
+from turncoat.queue.table import AWAY_S, QueueTable
 from turncoat.report.compare import LOSS, figure_of
 from turncoat.results.events import Event, read_events
 from turncoat.results.files import (
@@ -54,12 +55,14 @@ from turncoat.results.files import (
 )
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.errors import Hindered, as_reason
+from turncoat.spec.frozen.boundary import SCRATCH
 from turncoat.system.disk import FULL, OF_A_PATH, UNREADABLE, require_working
 from turncoat.system.failures import Failure
+from turncoat.system.scratch import written_in
 
 PREPARE_TRIES = 3  # for a process that dies, as it does when memory runs short
 LASTING_ERRORS = (*OF_A_PATH, errno.ENOENT, errno.EACCES, errno.EINVAL)  # on a disk that works
-GATHER_S = 120.0  # for a machine that reports, and does not hand over a job's outputs
+GATHER_S = 300.0  # in which no machine hands over a job's outputs, although they work
 WEIGH_EVERY = 500  # steps at most
 
 
@@ -75,8 +78,18 @@ class JobActions:
         self._scorers: dict[str, SupervisedScorer] = {}  # by run
         self._at_rest: dict[str, int] = {}  # by run: the turn after which its logs were saved whole
         self._weighed: dict[str, int] = {}  # by run that is scored: the last step that was
-        self._gathered_from: dict[str, float] = {}  # by job
+        self._gathering: dict[
+            str, tuple[int, float]
+        ] = {}  # by job: how many machines owe outputs, since when
         self._lock = threading.Lock()
+        self.outbox = Outbox(
+            table,
+            job_files,
+            index,
+            "scorer",
+            lambda run: [job_files.live_folder(run) / SCRATCH],
+            self._is_scorer_at_work,
+        )
 
     def prepare(self, job: Job) -> None:
         """Build the bundle, open the run in the ledger, and put the bundle on a majority of keepers."""
@@ -104,6 +117,8 @@ class JobActions:
                 return
             manifest, genesis = read_manifest(bundle)
             names = {self._job_files.blobs.adopt(file) for file in bundle.rglob("*") if file.is_file()}
+            written = sorted(written_in(scratch / SCRATCH).items()) if job.has_outputs else []
+            pack = outputs.pack(self._job_files, job, self._index, written)
         with self._ledger(job) as ledger:
             try:
                 ledger.create(genesis, manifest.spec.storage)
@@ -114,9 +129,13 @@ class JobActions:
                     ledger.delete()
                 return
         while current := self._unprepared(job):
+            packed = pack.added_to(current)
             self._table.name_blobs(
                 current,
-                partial(self._job_files.share, names),
+                partial(self._job_files.share, names.union(pack.blobs)),
+                results=packed.results,
+                outputs_size=packed.outputs_size,
+                outputs_lost=packed.outputs_lost,
                 bundle=genesis.hex(),
                 keyed_under=name_of_secret(self._cluster),
             )
@@ -142,7 +161,7 @@ class JobActions:
             if job.run not in self._scorers:
                 self._job_files.scoring.add(job.run)
                 self._scorers[job.run] = SupervisedScorer(
-                    self._cluster, self._index, self._table, self._job_files, job
+                    self._cluster, self._index, self._table, self._job_files, job, self._before_scoring
                 )
                 self._scorers[job.run].child.start()
             return self._scorers[job.run]
@@ -313,13 +332,14 @@ class JobActions:
         else:
             with suppress(FileNotFoundError, FormatError):
                 summary = read_summary(folder)
+        if job.has_outputs:
+            self._await_outputs(job)
         is_sound = scorer.is_hopeless or summary is not None
         if not (scorer.check_sources() and is_sound) or job_logs.count_held(folder, job.logs) < len(job.logs):
             self._stop_scorer(job.run)
             raise NotNow("its results are scored again")
         outcome, reason = _ending(job, summary, self.trouble_of(job))
         state: State = "stopped" if outcome == "cancelled" else outcome
-        packs, lacking = self._outputs(job) if job.has_outputs else ({}, "")
         if summary is None:
             write_status(folder, state, step, reason)
         with files.blobs.scratch() as scratch:
@@ -339,22 +359,32 @@ class JobActions:
                 **_measure_of(summary, self._manifest(job)),
                 "speed": _speed_of(job, summary, folder),
             }
-        results, reason = results | packs, "; ".join(filter(None, [reason, lacking]))
-        self._close(
-            job, results.values(), step=step, results=results, outcome=outcome, reason=reason, **figures
-        )
+        fields = {"results": results | job.results, "reason": outputs.with_lack(reason, job), **figures}
+        self._close(job, results.values(), step=step, outcome=outcome, **fields)
 
-    def _outputs(self, job: Job) -> tuple[dict[str, str], str]:
-        """Those of every machine that works, and what they lack."""
-        able = sorted(machine for machine, health in self._table.up().items() if health.can_host)
-        packs, cut, silent = outputs.gather(self._job_files, Peers(self._cluster, self._index), job, able)
-        if silent and time.monotonic() - self._gathered_from.setdefault(job.id, time.monotonic()) < GATHER_S:
-            raise NotNow(f"its outputs are being gathered ({min(silent.values())})")
-        self._gathered_from.pop(job.id, None)
-        away = sorted({*job.machines} - {*able} | silent.keys())
-        lacks = [f"those of machine {machine}, which is away" for machine in away]
-        lacks += [f"what is beyond {outputs.MOST_BYTES >> 20} MiB on machine {m}" for m in sorted(cut)]
-        return packs, f"its outputs lack {', and '.join(lacks)}" if lacks else ""
+    def _await_outputs(self, job: Job) -> None:
+        """From machines that work, and briefly from those that have just gone."""
+        due, now = {*job.outputs_due.values()}, time.monotonic()
+        count, since = self._gathering.get(job.id, (math.inf, now))
+        if len(due) < count:
+            self._gathering[job.id] = len(due), (since := now)
+        lately = self._table.up(AWAY_S) if due else {}
+        awaited = [
+            m for m in due & lately.keys() if now - since < (GATHER_S if lately[m].can_host else AWAY_S)
+        ]
+        if awaited:
+            raise NotNow(f"its outputs have yet to come from machine {min(awaited)}")
+        del self._gathering[job.id]
+
+    def _is_scorer_at_work(self, run: str) -> bool:
+        return (scorer := self._scorers.get(run)) is not None and not scorer.child.done
+
+    def _before_scoring(self, job: Job) -> None:
+        """Only what a scorer runs can write there, and be missed if this machine dies."""
+        if job.has_outputs and not all(
+            where.startswith(("data", "defense")) for where in plugin_files(self._manifest(job).spec)
+        ):
+            self.outbox.begin(job)
 
     def _close(self, job: Job, names: Collection[str] = (), **fields: Any) -> None:
         fields |= {"phase": "closed", "logs": (), "closed": latest_time(self._cluster, self._table)}

@@ -1,6 +1,7 @@
 """One job's scorer on the scheduler's machine: restarted when it dies or hangs, and in the end given up."""
 
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -44,8 +45,15 @@ def write_ending(job: Job, folder: Path) -> None:
 
 class SupervisedScorer:
     def __init__(
-        self, cluster: Cluster, index: int, table: QueueTable, job_files: JobFiles, job: Job
+        self,
+        cluster: Cluster,
+        index: int,
+        table: QueueTable,
+        job_files: JobFiles,
+        job: Job,
+        before_start: Callable[[Job], None] = lambda _: None,
     ) -> None:
+        self._before_start = before_start
         self._cluster, self._index, self._table, self._job_files = cluster, index, table, job_files
         self._job, self._folder = job, job_files.live_folder(job.run)
         command = module_command("turncoat.queue.watch", machine=index, folder=self._folder, turn=job.turns)
@@ -113,6 +121,7 @@ class SupervisedScorer:
         self.check_sources()
         try:
             self._job_files.begin_scoring(job)
+            self._before_start(job)
         except NotNow as error:
             raise OSError(str(error)) from error
         files = {self._folder / path: name for path, name in self._job_files.bundle_of(job).items()}

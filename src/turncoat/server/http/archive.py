@@ -21,7 +21,7 @@ from turncoat.ledger.files.copying import copied_files
 from turncoat.ledger.files.history import Buffer, History
 from turncoat.ledger.files.store import store_folder
 from turncoat.protocol.manifest import FormatError, read_manifest
-from turncoat.queue.errors import BEING_STORED, FETCHED_EARLY, NotNow
+from turncoat.queue.errors import BEING_STORED, FETCHED_EARLY, LACK_FILE, NotNow
 from turncoat.queue.files import outputs
 from turncoat.queue.files.job_logs import LOGS
 from turncoat.queue.job import Job
@@ -81,7 +81,9 @@ def _archive(
         yield from _member(Path(name), len(data), [data])
     for name, blob in sorted(bundle.items()):
         yield from _member(Path(name), (folder / name).stat().st_size, _read(folder / name, blob))
-    for name in filter(outputs.is_pack, job.results):
+    if not job.live and (lack := outputs.lack_of(job)):
+        yield from _member(Path(LACK_FILE), len(lack) + 1, [f"{lack}\n".encode()])
+    for name in () if job.live else filter(outputs.is_pack, job.results):
         for path, data in outputs.files_in(folder / name):
             yield from _member(path, len(data), [data])
     manifest, genesis = read_manifest(folder / BUNDLE)

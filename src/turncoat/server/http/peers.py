@@ -1,4 +1,4 @@
-"""What nodes ask of each other: blobs, a job's newest lines and its outputs, and what a keeper lacks."""
+"""What nodes ask of each other: blobs, a job's newest lines, and what a keeper lacks."""
 
 import asyncio
 from typing import Annotated
@@ -8,7 +8,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from turncoat.queue.errors import BadRequest, NotFound
-from turncoat.queue.files import job_logs, outputs
+from turncoat.queue.files import job_logs
 from turncoat.queue.files.blobs import NAME_PATTERN, WrongBlob
 from turncoat.server.http.context import CONTEXT
 from turncoat.server.http.wire import answer, off_loop, read_query, receive
@@ -57,13 +57,6 @@ async def get_tails(request: web.Request) -> web.Response:
     return web.Response(
         body=msgspec.msgpack.encode(await asyncio.to_thread(job_logs.read_tails, folder, ends))
     )
-
-
-@routes.post("/peer/outputs/{id:[0-9]+}")
-async def pack_outputs(request: web.Request) -> web.Response:
-    context = request.app[CONTEXT]
-    job = context.job(request.match_info["id"])
-    return answer(await asyncio.to_thread(outputs.pack, context.job_files, job, context.index))
 
 
 @routes.post("/peer/echo")

@@ -86,6 +86,11 @@ class Frozen(Struct, kw_only=True):
     def is_output(self, place: str) -> bool:
         return any(f"{place}/".startswith(f"{each.rstrip('/')}/") for each in self.outputs)
 
+    def outputs_among(self, written: dict[str, str]) -> list[tuple[str, str]]:
+        """Of files by their places. Each comes with its name in a job's results."""
+        kept = sorted(filter(self.is_output, written))
+        return [(place.removeprefix(f"{self.folder}/").lstrip("/"), written[place]) for place in kept]
+
     def place_of(self, name: str) -> str:
         """Of a path as the spec would name it."""
         return os.path.normpath(os.path.join(self.folder, os.path.expanduser(name)))
