@@ -12,8 +12,27 @@ The papers behind the other rules were not read. Their citations in the source a
 the definitions were checked against ByzFL's outputs, except Bulyan, which ByzFL lacks. No bound in
 docs/reference/defenses.md is quoted from a paper: see [bounds.md](bounds.md).
 
-FLTrust, FoolsGold, DnC, SignGuard and CAF are also from memory of their papers. CAF was held against ByzFL's source, FoolsGold's
-weights against public reimplementations, and SignGuard's clustering against scikit-learn's `MeanShift`.
+FLTrust, FoolsGold, DnC, SignGuard and CAF were also written from memory of their papers. CAF was held against ByzFL's source, and SignGuard's clustering against scikit-learn's `MeanShift`.
+
+## FoolsGold, SignGuard and Neurotoxin, against their authors
+
+Only the papers' beginnings could be opened. No rule was changed for what follows.
+
+| Rule | Held against | Result |
+| --- | --- | --- |
+| FoolsGold | `deep-fg/fg/foolsgold.py` of DistributedML/FoolsGold (0aa5511), **run** on 200 draws of 5 to 29 workers with up to half of them alike | The aggregates agree within 4·10⁻⁷, once its weights are scaled to add up to 1 |
+| SignGuard | `aggregators/signguard.py` of JianXu95/SignGuard (e1fcafc), **run** on 20 draws each of 50 inputs of 20,000 values, ten of them false | The same limits on lengths, features and clipping. See below |
+| Neurotoxin | Section 2.3 of the paper, as a third party's notes quote it, and `grad_mask_cv` of jhcknzzm/Federated-Learning-Backdoor (21a9eaf), read | The paper's attacker ranks the coordinates by the gradient that it downloaded from the round before, as ours does. Its code departs from that, and takes a gradient on clean data. Both mask each local step, with one ranking for all layers as an option |
+
+| SignGuard keeps, of the false; the honest | Its authors' code | Ours |
+| --- | --- | --- |
+| Flipped signs | 0; 98% | 0; 100% |
+| ALIE with z = 1 | 0; 100% | 0; 100% |
+| Noise | 8.5; 85% | 0; 100% |
+| Ten times the input | 0; 70% | 0; 68% |
+
+That code counts signs in one random run of a tenth of the coordinates, so its features are noisier. That is the likely cause of the third row, and the manual lists the difference.
+The same repository's DnC intersects its iterations' sets, as ours does. No code of DnC's own authors was found, and FLTrust's could not be told from a copy.
 
 ## Bulyan, FLTrust and DnC
 

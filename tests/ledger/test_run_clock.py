@@ -17,7 +17,7 @@ KEEPERS, TRUE_DATE = [0, 1, 2], 1.8e9
 class Clocks:
     """Time stands still unless it is moved."""
 
-    life = 0  # of the keepers' processes, if they have steady clocks
+    life = 0  # which boot of the keepers' computers this is, if they have steady clocks
 
     def __init__(self, monkeypatch, offsets_s):
         self.passed_s, self.own_s, self.offsets_s = 0.0, 0.0, dict(enumerate(offsets_s))
@@ -75,6 +75,30 @@ def test_nor_do_dates_that_are_set_between_two_leaders(monkeypatch, life, set_s)
     leads_s = clocks.lead(0, {}).leads_s()
     clocks.offsets_s, clocks.passed_s, clocks.life = dict.fromkeys(KEEPERS, set_s), 25, life
     assert clocks.lead(set_s, leads_s, TRUE_DATE).now() == TRUE_DATE + 25
+
+
+def test_a_steady_clock_outlives_its_keepers_process_and_not_a_boot(monkeypatch, tmp_path):
+    monkeypatch.setattr(run_clock, "BOOT_ID", tmp_path / "boot_id")
+    numbers = []
+    for boot in ("one", "one", "another"):
+        run_clock.BOOT_ID.write_text(boot)
+        numbers += run_clock.steady_clock()()
+    assert numbers[0] == numbers[1] != numbers[2] and max(numbers) < 0
+
+
+def test_clones_with_one_boot_id_keep_their_clocks_apart(monkeypatch):
+    clocks, answering = Clocks(monkeypatch, [0, 0, 0]), set(KEEPERS)
+
+    def ask(keeper):
+        if keeper not in answering:
+            raise Unavailable("down")
+        return {keeper: TRUE_DATE + clocks.passed_s, ~7: clocks.passed_s + 1000 * keeper}
+
+    leads_s = RunClock(KEEPERS, ask, {}, 0.0).leads_s()
+    clocks.passed_s = 25
+    for keeper in KEEPERS:
+        answering = {keeper}
+        assert RunClock(KEEPERS, ask, leads_s, 0.0).now() == TRUE_DATE + 25
 
 
 def test_time_does_not_run_back_behind_a_commit_of_an_earlier_release(monkeypatch):

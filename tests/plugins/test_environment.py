@@ -12,6 +12,7 @@ from tests.plugins.files import SOURCES, write
 from tests.plugins.test_files_by_seed import places
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, MODEL, finished, make, outcome
 from tests.service.test_authors_task import check
+from tests.test_known_issues import holds, known
 from turncoat.bundle.variables import slow_hash
 from turncoat.queue.parts import FOUND, Parts
 from turncoat.queue.submission import Submission, index_in, pack
@@ -64,6 +65,13 @@ def install(folder, monkeypatch, version, source="K = 1"):
 def test_a_variable_that_is_set_and_not_named_is_refused(tmp_path, monkeypatch, table, source):
     monkeypatch.setenv("OWN_K", "2")
     assert ADVICE in outcome(install(tmp_path, monkeypatch, "1", SETTINGS), source, table=table)
+
+
+@known("a plain dict tells nobody what is looked up in it")
+def test_so_is_one_that_a_copy_is_asked_for_by_a_name_that_no_file_spells(tmp_path, monkeypatch):
+    monkeypatch.setenv("OWN_K", "2")
+    source = AT_THE_TOP.format("dict(os.environ).get('K_NWO'[::-1], 1)")
+    holds(ADVICE in str(outcome(tmp_path, source)))
 
 
 def test_of_the_names_like_turncoats_own_only_those_that_it_uses_pass_unrecorded():

@@ -200,8 +200,9 @@ def defend(rows):
     assert turncoat.aggregate(np.ones((4, 2)), plugin).tolist() == [1, 1]
 
 
-def test_no_result_rests_on_a_copy_that_rots_while_it_is_open(tmp_path):
-    make(tmp_path, {"k": "1"})
+@pytest.mark.parametrize("size", [1, pytest.param(1 << 20, marks=known("it is hashed once a minute"))])
+def test_no_result_rests_on_a_copy_that_rots_while_it_is_open(tmp_path, size):
+    make(tmp_path, {"k": "1" * size})
     source = "KEPT = os.open('k', os.O_RDONLY)\ndef metric(outputs, labels): return int(os.pread(KEPT, 1, 0))"
     spec = small_spec(tmp_path, metric=[{"file": write(tmp_path, "m", source)}], files=["k"])
     run_apart(build_bundle, spec, tmp_path, bundle := tmp_path / "run/bundle", "run", bytes(32))
@@ -210,7 +211,8 @@ def test_no_result_rests_on_a_copy_that_rots_while_it_is_open(tmp_path):
         assert evaluator.evaluate(model).metrics == {"m": 1}
         [copy] = tmp_path.glob("run/scratch/**/k")
         before = copy.stat()
-        copy.write_text("2"), os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))  # rot sets no date
+        copy.write_text("2" * size)
+        os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))  # rot sets no date
         with suppress(OSError):  # which tells of the rot
             holds(evaluator.evaluate(model).metrics == {"m": 1})
 

@@ -8,6 +8,7 @@ import torch
 
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.plugins.files import write
+from tests.test_known_issues import holds, known
 from turncoat import Run, SpecError, aggregate
 from turncoat.plugins.process import plugin_at
 from turncoat.spec import PluginError
@@ -96,6 +97,14 @@ def test_one_that_begins_where_no_trial_looks_fails_its_run(tmp_path, when, foun
     _, summary = simulated(tmp_path, cores=1, steps=55, audit=audit, **tables)
     assert (summary.state, summary.steps) == ("failed", found_at - 1)
     assert "does not repeat itself" in summary.reason and "`slots`" in summary.reason
+
+
+@known("only a sample of the inputs is repeated without a past")
+def test_so_does_one_that_remembers_for_a_few_steps_only(tmp_path):
+    source = ANCHORED.format("step == 15").replace("    return", "    if step > 17: KEPT.clear()\n    return")
+    tables = table_of(tmp_path, "worker", source) | {"compute": {"once": True}}
+    audit = {"peers": 0, "spot": 0, "outliers": 0}
+    holds(simulated(tmp_path, cores=1, steps=22, audit=audit, **tables)[1].state == "failed")
 
 
 def test_so_does_a_cache_behind_a_gate_that_no_trial_opens(tmp_path):

@@ -3,22 +3,25 @@
 Machines' dates may differ, and may be set while a run goes on. So a leader counts on its own steady clock,
 and keeps in etcd how far the run's time is ahead of each keeper's date. The next leader asks the keepers for
 their dates, and goes on from there. The first takes the keepers' median. A date may be set just then, so
-each keeper's process also has a steady clock, which shows that for as long as the process lives.
+each keeper also has a steady clock, which shows that for as long as its computer is not booted again.
 
 A reading is exact only to within its round trip. Where that allows clocks to agree, they are taken to.
 """
 
 import contextlib
-import secrets
 import statistics
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+from blake3 import blake3
 
 from turncoat.ledger.errors import Unavailable
 
 MEASURE_EVERY_S = 10.0
 AWAIT_ALL_S = 0.1  # after which one keeper's answer will do
+BOOT_ID, CLOCK_OFFSETS = Path("/proc/sys/kernel/random/boot_id"), Path("/proc/self/timens_offsets")
 EXACT_S = 0.1  # a steady clock is read to within this, and overrules dates that differ by more
 
 Span = tuple[float, float]
@@ -33,8 +36,9 @@ def _nearest(wanted: float, low: float, high: float) -> float:
 
 
 def steady_clock() -> Callable[[], dict[int, float]]:
-    """A keeper's, which gives its reading under a negative number of its own."""
-    number = ~secrets.randbits(62)
+    """A keeper's, which gives its reading under a negative number that lasts as long as the clock."""
+    offsets = CLOCK_OFFSETS.read_bytes() if CLOCK_OFFSETS.exists() else b""  # a container may have its own
+    number = ~int.from_bytes(blake3(BOOT_ID.read_bytes() + offsets).digest(6))
     return lambda: {number: _steady()}
 
 
@@ -110,7 +114,9 @@ class RunClock:
         found, asked_at = {}, _steady()
         try:
             with contextlib.suppress(Unavailable):
-                found = {k: (read - _steady(), read - asked_at) for k, read in self._ask(keeper).items()}
+                for k, read in self._ask(keeper).items():
+                    # Clones of a virtual machine have one boot id, and different clocks.
+                    found[k if k >= 0 else k - (keeper << 48)] = read - _steady(), read - asked_at
         finally:
             with self._changed:
                 self._origins |= found
