@@ -58,7 +58,13 @@ def has_two_clusters(scores, uniform):
 class FLDetector:
     def __init__(self, window, from_step, rule=np.mean):
         self.window, self.from_step, self.rule = window, from_step, rule
-        self.models, self.aggregates, self.last, self.shares, self.dropped = [], [], {}, {}, []
+        self.models, self.aggregates, self.last, self.shares, self.dropped = [], [], {}, [], []
+
+    def score(self, worker):
+        """The paper has no absences. As the manual says, the step's median stands in for a missing share."""
+        return np.mean(
+            [each.get(worker, np.median([*each.values()])) for each in self.shares[-self.window :]]
+        )
 
     def step(self, rows, workers, model, seed, step):
         rows, model = rows.astype(float), model.astype(float)
@@ -71,15 +77,15 @@ class FLDetector:
                 for worker, row in zip(workers, rows, strict=True)
                 if worker in self.last
             }
-            for worker, error in errors.items():
-                self.shares.setdefault(worker, []).append(error / sum(errors.values()))
-        scored = np.array(sorted(self.shares))
-        self.scores = np.array([np.mean(self.shares[worker][-self.window :]) for worker in scored])
+            self.shares.append({worker: error / sum(errors.values()) for worker, error in errors.items()})
+            self.scores = np.array([self.score(worker) for worker in workers])
         has_window = len(self.models) >= 2 * self.window
-        if step >= self.from_step and has_window and not len(self.dropped) and len(scored) > 3:
-            uniform = generator(seed, "fldetector", step).random((10, len(scored)))
+        if step >= self.from_step and has_window and not len(self.dropped) and len(workers) > 3:
+            uniform = generator(seed, "fldetector", step).random((10, len(workers)))
             if has_two_clusters(self.scores, uniform):
-                self.dropped = scored[two_means(self.scores)[1]]
+                high, known = two_means(self.scores)[1], set(workers).union(*self.shares)
+                least = (self.scores[high].mean() + self.scores[~high].mean()) / 2
+                self.dropped = sorted(worker for worker in known if self.score(worker) >= least)
         self.last = dict(zip(workers, rows, strict=True))
         self.models.append(model)
         self.aggregates.append(self.rule(rows[~np.isin(workers, self.dropped)], axis=0))

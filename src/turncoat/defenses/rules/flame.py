@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import Meta
 from numpy.typing import NDArray
 
+from turncoat.defenses.context import Context
 from turncoat.defenses.inputs import Inputs
 from turncoat.defenses.pieces import Doubles, over
 from turncoat.defenses.rule import median_of, shortening
@@ -18,6 +19,8 @@ from turncoat.defenses.rules.on_inputs import Given, OnInputs
 from turncoat.kernels.measures import multiply
 from turncoat.spec.layout import Floats
 from turncoat.spec.seeds import generator
+
+FAR_RATIO = 16  # of two models' lengths
 
 
 class Flame(OnInputs, frozen=True):
@@ -30,7 +33,7 @@ class Flame(OnInputs, frozen=True):
         lengths = np.sqrt(squares := inputs.distances())[None]
         model = given.context.model()[: given.layout.size]
         if self.between == "models" and model.any():
-            kept = majority(_between_models(inputs, squares, model, given.context.reach))
+            kept = majority(_between_models(inputs, squares, model, given.context))
         else:
             kept = majority(1 - inputs.cosines())
         radius = median_of(lengths)
@@ -42,14 +45,24 @@ class Flame(OnInputs, frozen=True):
         return mean
 
 
-def _between_models(inputs: Inputs, squares: Doubles, model: Floats, reach: float) -> Doubles:
-    """1 − cos between all of model − reach · input. They point nearly one way, so no cosine is formed."""
-    wide = model.astype(np.float64)
-    growth = reach * (reach * squares - 2 * inputs.products(model))  # of the squared length
-    lengths = np.sqrt(np.maximum(0, multiply(wide[None], wide)[0] + growth))
+def _between_models(inputs: Inputs, squares: Doubles, model: Floats, context: Context) -> Doubles:
+    """1 − cos between all of model − reach · input.
+
+    Models of like lengths point nearly one way, so a cosine would have no digit left, and their distance is
+    used. That of unlike ones holds little but their lengths, so those need the cosine.
+    """
+    wide, reach, products = model.astype(np.float64), context.reach, inputs.products(model)
+    square, growth = multiply(wide[None], wide)[0], reach * (reach * squares - 2 * products)
+    lengths = np.sqrt(np.maximum(0, square + growth))
     along = over(growth[:, None] - growth, lengths[:, None] + lengths)
     areas = 2 * np.outer(lengths, lengths)
-    return np.where(areas > 0, over(reach * reach * inputs.pair_distances() - along * along, areas), 1)
+    gaps = over(reach * reach * inputs.pair_distances() - along * along, areas)
+    is_far = lengths[:, None] > FAR_RATIO * lengths
+    if is_far.any() and "cancelled_cosines" not in context.flaws:
+        moves = reach * np.sqrt(squares)
+        inner = square - reach * (products[:, None] + products) + np.outer(moves, moves) * inputs.cosines()
+        gaps = np.where(is_far | is_far.T, 1 - over(2 * inner, areas), gaps)
+    return np.where(areas > 0, gaps, 1)
 
 
 def majority(distances: Doubles) -> NDArray[np.bool_]:

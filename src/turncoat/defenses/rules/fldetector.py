@@ -4,6 +4,9 @@ An honest input changes by about the Hessian times the model's move, and L-BFGS 
 the latest models and aggregates. A worker's score is its recent share of all the errors of that prediction.
 Once the gap statistic finds more than one cluster of scores, the higher of two is dropped for good.
 
+A share depends on who else is there. So all scores cover the same steps, in which a worker who could not be
+predicted counts with the median share, and only the scores of those who are present are clustered.
+
 Every worker's last input is part of each step's committed state, so of a large model it keeps only some
 coordinates, evenly spaced.
 """
@@ -18,7 +21,7 @@ from msgspec import Meta
 
 from turncoat.defenses.inputs import Inputs
 from turncoat.defenses.pieces import Doubles, over, total
-from turncoat.defenses.rule import shares_of
+from turncoat.defenses.rule import median_of, shares_of
 from turncoat.defenses.rules.foolsgold import AUTO_VALUES
 from turncoat.defenses.rules.on_inputs import Given, OnInputs
 from turncoat.kernels.measures import multiply
@@ -51,12 +54,17 @@ class FLDetector(OnInputs, frozen=True):
         count = min(size, AUTO_VALUES // given.layout.workers if self.features == "auto" else self.features)
         columns = np.arange(count) * size // count
         model = given.context.model()[columns]
-        scores = self._scores(state, workers, model, inputs.sample(columns))
+        is_stale = "stale_shares" in given.context.flaws
+        scores = self._scores(state, workers, model, inputs.sample(columns), is_stale)
 
         has_window = any(len(recent) == self.window for recent in state["shares"].values())
         if step >= self.from_step and has_window and "dropped" not in state:
-            uniform = generator(given.context.seed, "fldetector", step).random((REFERENCES, len(scores)))
-            if (least := least_suspect_score(np.array([*scores.values()]), uniform)) is not None:
+            judged = np.array([scores[worker] for worker in (scores if is_stale else workers)])
+            uniform = generator(given.context.seed, "fldetector", step).random((REFERENCES, len(judged)))
+            if (least := least_suspect_score(judged, uniform)) is not None:
+                if not is_stale:  # the absent belong to the nearer cluster
+                    parts = judged[judged < least], judged[judged >= least]
+                    least = min(least, math.fsum(math.fsum(part) / len(part) for part in parts) / 2)
                 state["dropped"] = [worker for worker, score in scores.items() if score >= least]
         flagged = np.isin(workers, state.get("dropped", []))
         given.report([scores.get(worker, 0) for worker in workers] if scores else None, flagged)
@@ -69,15 +77,23 @@ class FLDetector(OnInputs, frozen=True):
         return aggregate
 
     def _scores(
-        self, state: dict[str, Any], workers: list[int], model: Floats, rows: Floats
+        self, state: dict[str, Any], workers: list[int], model: Floats, rows: Floats, is_stale: bool
     ) -> dict[int, float]:
         """Of all workers who have one, also absent ones. Only those of the step before can be predicted."""
         shares, pairs = state.setdefault("shares", {}), state.get("pairs", [])
         known, now, then = np.intersect1d(workers, state.get("workers", []), return_indices=True)
+        if medians := state.get("medians", []):
+            shares |= {worker: [*medians] for worker in workers if worker not in shares}
         if len(known) and len(pairs) == self.window:
             change = hessian_times(pairs, model - state["before"][0])
             errors = [math.sqrt(_dot(each, each)) for each in state["rows"][then] + change - rows[now]]
-            for worker, share in zip(known.tolist(), shares_of(np.array(errors)).tolist(), strict=True):
+            parts = shares_of(np.array(errors))
+            latest = dict(zip(known.tolist(), parts.tolist(), strict=True))
+            if not is_stale:
+                median = float(median_of(parts))
+                latest = dict.fromkeys([*shares, *workers], median) | latest
+                state["medians"] = [*medians, median][-self.window :]
+            for worker, share in latest.items():
                 shares[worker] = [*shares.get(worker, []), share][-self.window :]
         state.update(workers=workers, rows=rows)
         return {worker: math.fsum(recent) / len(recent) for worker, recent in shares.items()}
