@@ -1,12 +1,13 @@
 """A researcher's `train`, in place of a worker's local steps.
 
-Each call gets a copy of the module, so nothing that it does to that outlasts the call, and no native shortcut
-is in its way. Its only memory is the slots, as for `send`.
+Each call borrows the module, so nothing that it does to that outlasts the call. Its only memory is the slots,
+as for `send`.
 """
 
 import copy
 import inspect
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from functools import partial
 from numbers import Real
 from pathlib import Path
@@ -22,6 +23,7 @@ from turncoat.spec.plugins import load_plugin, plugin_errors, running
 from turncoat.spec.schema import WorkerSpec
 from turncoat.spec.seeds import derive
 from turncoat.system.watchdog import note_progress
+from turncoat.training.borrowing import borrowed
 from turncoat.training.local_steps import Held
 from turncoat.training.network import Network, counted
 from turncoat.training.plugins import keywords_for
@@ -64,8 +66,11 @@ class Trained(NamedTuple):
 
 
 class OwnTraining:
-    def __init__(self, table: WorkerSpec, base: Path, top_seed: bytes | int = 0) -> None:
-        """Refuses settings that `train` does not take."""
+    def __init__(
+        self, table: WorkerSpec, base: Path, top_seed: bytes | int = 0, copies: bool = False
+    ) -> None:
+        """Refuses settings that `train` does not take. It `copies` under the flaw `copied_module`."""
+        self._copies = copies
         self._path = path = base / str(table.file)
         with seeded(derive(top_seed, "worker")), plugin_errors():
             self._train = load_plugin(path, "train")
@@ -88,20 +93,26 @@ class OwnTraining:
             return [module.get_parameter(names[id(each)]) for each in network.parameters]
 
         keywords = self._keywords(slots=slots, loss=loss, **offered)
+        module, criterion = network.module, network.criterion
+        fixed = {name: tensor.detach() for name, tensor in network.fixed_tensors().items()}
         with running(), np.errstate(all="ignore"), torch.enable_grad():
-            module, criterion = copy.deepcopy((network.module, network.criterion))
-            statistics = Statistics(module)
-            if held is not None:
-                _hold(parameters(), held)
-            seed_globals(seed)
-            told = self._train(module, batches, **keywords)
-            end = torch.cat([each.detach().reshape(-1) for each in parameters()]).float().numpy()
-            self._refuse_other_changes(network, module, statistics)
+            with ExitStack() as loan:
+                if self._copies:
+                    module, criterion = copy.deepcopy((module, criterion))
+                else:
+                    loan.enter_context(borrowed(module, criterion))
+                statistics = Statistics(module)
+                if held is not None:
+                    _hold(parameters(), held)
+                seed_globals(seed)
+                told = self._train(module, batches, **keywords)
+                end = torch.cat([each.detach().reshape(-1) for each in parameters()]).float().numpy()
+                self._refuse_other_changes(fixed, module, statistics)
+                moved, told = statistics.values(), told.tolist() if isinstance(told, Tensor) else told
             if told is None or told is module:
                 seed_globals(seed)
                 with torch.no_grad():
-                    told = network.loss(*next(iter(batches)))
-            told = told.tolist() if isinstance(told, Tensor) else told
+                    told = network.loss(*next(iter(batches))).tolist()
             if not isinstance(told, Real):
                 raise PluginError(
                     f"train() in {self._path.name} must train the model that it is given, in place, and "
@@ -110,12 +121,14 @@ class OwnTraining:
             change = start - end
         if held is not None:
             change[held] = 0
-        return Trained(change, statistics.values(), slots, float(told))
+        return Trained(change, moved, slots, float(told))
 
-    def _refuse_other_changes(self, network: Network, module: nn.Module, statistics: Statistics) -> None:
+    def _refuse_other_changes(
+        self, fixed: dict[str, Tensor], module: nn.Module, statistics: Statistics
+    ) -> None:
         """They would be lost."""
         now, running_ones = dict([*module.named_parameters(), *module.named_buffers()]), statistics.tensors()
-        for name, before in network.fixed_tensors().items():
+        for name, before in fixed.items():
             if (after := now.get(name)) is None or any(after is each for each in running_ones):
                 continue
             if not (torch.equal(after, before) or torch.allclose(after, before, 0, 0, equal_nan=True)):

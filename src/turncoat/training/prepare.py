@@ -219,6 +219,7 @@ def prepare_task(
         mixes_tests=True,
         contains_floats=True,
         has_one_thread=spec.has_own_gradient,
+        lends_module="copied_module" not in spec.flaws,
         steps_before=spec.origin.steps_before if spec.origin else 0,
         sends_from=spec.origin.sends_from if spec.origin else 0,
         has_momentum=bool(start and start.momenta),

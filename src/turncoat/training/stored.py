@@ -101,6 +101,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     refuses_strays: bool = False  # whether each pass looks for parameters outside the model
     has_one_thread: bool = False  # however many a plug-in asks PyTorch for
     renews_caches: bool = False
+    lends_module: bool = False  # to a worker's `train`, which otherwise gets a copy
     every_product: bool = False  # whether it has products worth serving natively outside stock Linear layers
     shortcuts: Shortcuts = "loose"
     steps_before: int = 0  # of a branch, which goes on with the batches of its origin
