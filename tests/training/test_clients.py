@@ -40,6 +40,23 @@ def test_clients_are_in_the_natural_order_of_their_ids(tmp_path, name, ids):
     assert held(*federation(tmp_path, ids.split(), TURNS, name)) == OWN
 
 
+@pytest.mark.parametrize("name", ["csv", "arrays"])
+@pytest.mark.parametrize("ids", ["Graz graz", "Graz Graz.", "101 101.0", "7 007", "St_Anna St-Anna"])
+def test_two_ids_that_may_be_one_client_are_refused(tmp_path, name, ids):
+    ids = [*ids.split(), "8", "9"]
+    with pytest.raises(SpecError, match="may be one client") as refusal:
+        federation(tmp_path, ids, TURNS, name)
+    assert all(f'"{each}"' in str(refusal.value) for each in ids[:2])
+    assert federation(tmp_path, ids, TURNS, name, flaws=["ids_as_written"])[1].groups.max() == 3
+
+
+@pytest.mark.parametrize("name", ["csv", "arrays"])
+def test_ids_that_look_the_same_are_one_client_and_other_numbers_are_two(tmp_path, name):
+    same = ["Malm\xf6", "Malmo\u0308", "Malm\xf6 ", "Oslo"]
+    assert federation(tmp_path, same, TURNS, name)[1].groups.max() == 1
+    assert federation(tmp_path, ["1_23", "12_3", "10.11.2.3", "10.1.1.23"], TURNS, name)[1].groups.max() == 3
+
+
 def test_an_attack_moves_no_client(tmp_path):
     assert held(*federation(tmp_path, range(4), TURNS), sharers=[0, 2, 3]) == OWN
 

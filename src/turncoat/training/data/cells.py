@@ -14,6 +14,10 @@ EXCEL_HINT = re.compile(r"\Asep=.$", re.IGNORECASE | re.MULTILINE)
 NUMBER = re.compile(r"\s*[-+]?[\d.,]+\s*")
 PROSE = re.compile(r"^\s*(?!(?:nan?|null|none|inf)\s*$)[^\W\d_]{2}", re.IGNORECASE)
 QUOTE_ADVICE = "Close or remove its quote."
+# What people add or drop without meaning another class: spaces, quotes, stops, and a dash inside a label.
+# Between two digits such a mark counts ("1.2" and "12"), as does a sign ("B-" and "B", "x=-1" and "x=1").
+INNER_DASH = r"(?<=[^\W_])(?!\s+[-‐–—]\d)\s*[-‐–—]+\s*(?=[^\W_])"
+SLIGHT_MARKS = re.compile(rf"""(\d\W\d)|{INNER_DASH}|[\s_.,;:!'"‘’“”]""")
 
 Row = tuple[int, list[str]]  # with the number of its first line
 
@@ -63,6 +67,10 @@ def bare_rows(text: str, separator: str | None, label: int) -> tuple[list[str], 
 
 def folded(word: str) -> str:
     return unicodedata.normalize("NFKC", word).strip().casefold()
+
+
+def without_marks(word: str) -> str:
+    return SLIGHT_MARKS.sub(r"\1", word) or word
 
 
 def _lines(text: str, separator: str) -> list[str]:

@@ -19,7 +19,7 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Table
 from turncoat.spec.seeds import generator
 from turncoat.training.data.augment import black_of
-from turncoat.training.data.clients import last_examples, numbered_clients, remaining
+from turncoat.training.data.clients import last_examples, numbered_clients, remaining, spelled_alike
 from turncoat.training.data.guesses import are_pictures, are_tokens, unlike_axis
 from turncoat.training.data.kinds import (
     Kind,
@@ -170,8 +170,9 @@ def from_arrays(
     theirs, scale = before.reading if before else None, None
     keys, named, handling = keys or Labelled(), dict(named), Handling()
     ignore_label, is_regression = keys.ignore_label, keys.task == "regression"
-    clients = numbered_clients(take_groups(named, where), flaws) if by_groups else None
-    test_ids = take_test_groups(named, where)
+    given_ids = take_groups(named, where) if by_groups else None, take_test_groups(named, where)
+    train_ids, test_ids = (None if each is None else spelled_alike(each, where, flaws) for each in given_ids)
+    clients = None if train_ids is None else numbered_clients(train_ids, flaws)
     (x, y), test, unused, was_misread = find_arrays(named, where)
     count = len(x)
     if clients is not None and len(clients) != count:

@@ -13,7 +13,15 @@ import numpy as np
 
 from turncoat.spec.errors import suggestion
 from turncoat.spec.schema import Positive
-from turncoat.training.data.cells import NUMBER, QUOTE_ADVICE, Row, bare_rows, folded, headed_rows
+from turncoat.training.data.cells import (
+    NUMBER,
+    QUOTE_ADVICE,
+    Row,
+    bare_rows,
+    folded,
+    headed_rows,
+    without_marks,
+)
 from turncoat.training.data.examples import Array, Labelled, held_out
 from turncoat.training.data.reading import Feature
 
@@ -22,10 +30,6 @@ NO_NUMBER = NO_VALUE | {"-", "--", "–", "—", ".", "none"}  # these can be wo
 WORD = re.compile(r"[^\W\d]|\D*$")  # at the start of a cell. "12%" and "$5" are numbers that we cannot read
 MAX_CATEGORIES = 1000
 FEW_CODES = 5  # such as "2wd" and "4wd", which one word beside them makes words
-# What people add or drop without meaning another class: spaces, quotes, stops, and a dash inside a label.
-# Between two digits such a mark counts ("1.2" and "12"), as does a sign ("B-" and "B", "x=-1" and "x=1").
-INNER_DASH = r"(?<=[^\W_])(?!\s+[-‐–—]\d)\s*[-‐–—]+\s*(?=[^\W_])"
-SLIGHT_MARKS = re.compile(rf"""(\d\W\d)|{INNER_DASH}|[\s_.,;:!'"‘’“”]""")
 DECIMAL_ADVICE = 'If its decimal mark is a comma, set data.decimal = ",". Remove separators of thousands.'
 COLUMN_ADVICE = "Correct it, or list its column in data.categories or data.ignore."
 MISSING_ADVICE = 'Set data.missing = "skip" to leave out such rows, or "fill" to use the column\'s mean.'
@@ -267,7 +271,7 @@ def _labels(rows: list[Row], label: int, form: TableFormat, flaws: Collection[st
 
 
 def _clients(rows: list[Row], column: int, by_length: bool) -> Array:
-    """Ids are taken as they are written."""
+    """As they are written. clients.py looks for two spellings of one."""
     for line, cells in rows:
         if folded(cells[column]) in NO_VALUE:
             raise ValueError(f'line {line} has no group, only "{cells[column]}"')
@@ -277,7 +281,7 @@ def _clients(rows: list[Row], column: int, by_length: bool) -> Array:
 def _refuse_lookalikes(words: list[str], rows: list[Row], what: str) -> None:
     first_seen: dict[str, tuple[str, int]] = {}
     for word, (line, _) in zip(words, rows, strict=True):
-        other, other_line = first_seen.setdefault(SLIGHT_MARKS.sub(r"\1", word) or word, (word, line))
+        other, other_line = first_seen.setdefault(without_marks(word), (word, line))
         if other != word:
             raise ValueError(
                 f'{what} "{other}" in line {other_line} and "{word}" in line {line} differ only in '
