@@ -109,6 +109,40 @@ def test_the_answer_is_that_of_plain_simulations_and_a_second_search_runs_nothin
     assert dates == {path: path.stat().st_mtime_ns for path in out.glob("runs/*/summary.json")}
 
 
+def attackers_by_share(out, finding):
+    summaries = {it: out / trial.runs[0] / "summary.json" for it, _, trial in finding.breakdown.trials}
+    return {share: len(json.loads(path.read_text())["attackers"]) for share, path in summaries.items()}
+
+
+@pytest.mark.parametrize("own", [{"share": 0.125}, {}])
+def test_a_table_that_is_chosen_whole_runs_with_the_share_that_is_reported(tmp_path, own):
+    _, tables = tables_of(tmp_path, attack=[{"name": "alie", "share": 0.25}])
+    worst = {"attack": [{"name": "ipm"} | own]} | ({} if own else {"attack.0.share": 0.25})
+    [question] = questions_of(tables | {"search": {"worst": worst, "breakdown": "attack.0.share"}}, tmp_path)
+    for count in question.attackers_to_try(fixed := question.families[0].fixed):
+        [cell] = question.cells(question.with_attackers(fixed, count))
+        assert (cell.spec.attack[0].name, cell.spec.attack[0].share) == ("ipm", count / 8)
+
+
+@pytest.mark.parametrize(("factor", "least"), [(0.01, 3), (50, 2)])
+def test_a_breakdown_counts_the_attackers_of_all_tables(tmp_path, factor, least):
+    others = {"name": "sign_flip", "factor": factor, "ids": [1, 3]}
+    attack = [{"name": "sign_flip", "factor": 50}, others]
+    _, tables = tables_of(tmp_path, workers=6, attack=attack)
+    asked = {"breakdown": "attack.0.share", "loss": 0.3}
+    [finding] = search(questions_of(tables | {"search": asked}, tmp_path), tmp_path / "out", cores=2)
+    assert attackers_by_share(tmp_path / "out", finding) == {count / 6: count for count in (2, 3, 4, 5)}
+    assert (finding.breakdown.attackers, finding.breakdown.share) == (least, least / 6)
+    assert "includes the 2 attackers" in finding.notes[0]
+
+
+def test_a_worst_setting_that_stalls_is_left_out_for_good(tmp_path):
+    _, tables = tables_of(tmp_path, workers=5, steps=2, attack=[{"name": "silent"}])
+    asked = {"worst": {"attack.0.count": [1, 2]}, "runs": 2}
+    [finding] = search(questions_of(tables | {"search": asked}, tmp_path), tmp_path / "out", cores=2)
+    assert finding.trials[1].stalled and finding.is_whole and finding.settings == {"attack.0.count": 1}
+
+
 def test_divergence_is_harm_and_failure_is_not_and_both_are_said(tmp_path):
     (tmp_path / "fragile.py").write_text(FRAGILE)
     small_spec(tmp_path)

@@ -61,7 +61,7 @@ def vet(questions: Sequence[Question]) -> None:
         trials = question.asked.runs * bool(question.families)
         if question.asked.breakdown:
             lowest = [family.at((0,) * len(family.ranges)) for family in question.families]
-            most = max(map(question.most_attackers, lowest or [{}]))
+            most = max(len(question.attackers_to_try(settings)) for settings in lowest or [{}])
             trials += 1 + GRID_COUNTS + MAX_UNKNOWN + (most // GRID_COUNTS).bit_length()
         cells += trials * len(question.seeds)
     if cells > MAX_CELLS:
@@ -73,7 +73,7 @@ class _Search:
         self._question, self._asked, self._endings = question, question.asked, endings
         self._trials: list[Settings] = []
         self._counts: list[int] = []
-        self._most = 0
+        self._fewest, self._most = 1, 0
         self._measure: Measure | None = None
         self._tried: list[Settings] = []
         self._known: dict[str, Trial] = {}
@@ -101,8 +101,9 @@ class _Search:
             if not self._worst():
                 return
         if control:
-            self._most = question.most_attackers(self._settings_for(1))
-            for counts in toward_breakdown(self._most, self._verdict):
+            allowed = question.attackers_to_try(self._worst_settings())
+            self._fewest, self._most = allowed[0], allowed[-1]
+            for counts in toward_breakdown(self._most, self._verdict, self._fewest):
                 self._counts += counts
                 yield self._cells([*control, *map(self._settings_for, counts)])
 
@@ -148,9 +149,11 @@ class _Search:
         trials = (trial for trial in map(self._trial, self._trials) if not trial.problem)
         return max(trials, key=lambda trial: trial.harm(self.measure) or (), default=None)
 
+    def _worst_settings(self) -> Settings:
+        return worst.settings if (worst := self._worst()) else {}
+
     def _settings_for(self, count: int) -> Settings:
-        worst = self._worst()
-        return (worst.settings if worst else {}) | self._question.with_attackers(count)
+        return self._question.with_attackers(self._worst_settings(), count)
 
     def _verdict(self, count: int) -> Verdict:
         return (
@@ -198,14 +201,16 @@ class _Search:
             return
         verdicts, workers, loss = self._verdicts(), self._question.spec.workers, self._asked.loss
         (low, high), found = bracket(verdicts, self._most), self._breakdown()
+        if others := self._question.other_attackers(self._worst_settings()):
+            yield f"Every number and share includes the {others} attackers of the other tables."
         if not found.attackers and low:
             is_helped = self._trial(self._settings_for(low)).expelled
             holds = "the audits and the defense together hold" if is_helped else "the defense holds"
             yield f"No breakdown was found: {holds} against {low} of {workers} workers."
         if verdicts.get(high) == "stalls":
             yield f"With {high} attackers a run stalls for lack of inputs, which is no breakdown."
-        if high - low > 1:
-            span = f"{low + 1} to {high - 1}" if high - low > 2 else low + 1
+        if unknown := range(max(low + 1, self._fewest), high):
+            span = f"{unknown[0]} to {unknown[-1]}" if len(unknown) > 1 else unknown[0]
             yield f"Nothing is known of {span} attackers, so the breakdown may lie there."
         if not found.is_monotone:
             holding = max(count for count, verdict in verdicts.items() if verdict == "holds")

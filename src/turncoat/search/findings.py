@@ -73,9 +73,9 @@ class Finding(Struct, frozen=True, kw_only=True):
     @property
     def is_whole(self) -> bool:
         """Whether no run is missing that a second try may bring. Too many attackers will stall again."""
-        shares = [] if self.breakdown is None else [it for *_, it in self.breakdown.trials if not it.stalled]
-        control = [self.breakdown.control] if self.breakdown else []
-        return not any(trial.problem for trial in (*self.trials, *control, *shares))
+        trials = [*self.trials, *(it for *_, it in (self.breakdown.trials if self.breakdown else ()))]
+        has_control = not (self.breakdown and self.breakdown.control.problem)
+        return has_control and not any(trial.problem and not trial.stalled for trial in trials)
 
 
 class Findings(Struct, frozen=True):

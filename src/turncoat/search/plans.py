@@ -28,7 +28,7 @@ class Range(NamedTuple):
 
     @property
     def is_geometric(self) -> bool:
-        return 0 < BY_RATIOS * self.low <= self.high
+        return 0 < BY_RATIOS * self.low <= self.high * (1 + 1e-12)
 
     def at(self, place: float) -> float:
         low, high = self.low, self.high
@@ -106,19 +106,20 @@ def _around(point: Point, stride: float) -> list[Point]:
     ]
 
 
-def toward_breakdown(most: int, verdict_of: Callable[[int], Verdict]) -> Iterator[list[int]]:
+def toward_breakdown(most: int, verdict_of: Callable[[int], Verdict], fewest: int = 1) -> Iterator[list[int]]:
     """Evenly spaced counts of attackers, and then a bisection below the least that does not hold."""
-    counts = sorted({math.ceil(most * at / GRID_COUNTS) for at in range(1, GRID_COUNTS + 1)})
+    span = most - fewest + 1
+    counts = sorted({fewest - 1 + math.ceil(span * at / GRID_COUNTS) for at in range(1, GRID_COUNTS + 1)})
     verdicts: dict[int, Verdict] = {}
     while counts:
         yield counts
         verdicts |= {count: verdict_of(count) for count in counts}
         low, high = bracket(verdicts, most)
-        inside = range(low + 1, high)
+        inside = range(max(low + 1, fewest), high)
         untried = [count for count in inside if count not in verdicts]
         if len(inside) - len(untried) >= MAX_UNKNOWN:
             return
-        counts = sorted(untried, key=lambda count: abs(2 * count - low - high))[:1]
+        counts = sorted(untried, key=lambda count: abs(2 * count - inside[0] - inside[-1]))[:1]
 
 
 def bracket(verdicts: Mapping[int, Verdict], most: int) -> tuple[int, int]:

@@ -7,6 +7,7 @@ import copy
 import itertools
 import re
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -18,10 +19,11 @@ from msgspec.structs import replace
 from turncoat.bundle.bundle import check_settings
 from turncoat.search.plans import Family, Range, Settings
 from turncoat.spec import Spec, SpecError, build, spec_to_dict
-from turncoat.spec.schema import Table
+from turncoat.spec.schema import Table, WorkerSpec
 from turncoat.spec.sweep import MAX_CELLS, Cell, dotted_items, expand, override_all
 
 MAX_RANGES = 8  # in one table
+NUMBER_KEY = r"attack\.\d+\.(share|count)"
 CONTROL: Settings = {"attack": []}
 
 
@@ -45,14 +47,18 @@ class Question:
 
     def cells(self, settings: Settings) -> list[Cell]:
         """The spec's own number of attackers is in no name, so the two parts of a search share those runs."""
-        own = {
-            f"attack.{index}.{key}": getattr(table, key)
-            for index, table in enumerate(self.spec.attack)
-            for key in ("share", "count")
-        }
-        axes = {key: [value] for key, value in settings.items() if own.get(key) != value}
+        spec = self._spec_under(settings)
+        for key in [key for key in settings if re.fullmatch(NUMBER_KEY, key)]:
+            others = {each: value for each, value in settings.items() if each != key}
+            with suppress(SpecError):
+                if replace(shorter := self._spec_under(others), name=spec.name) == spec:
+                    spec, settings = shorter, others
+        return [Cell(replace(spec, seed=seed)) for seed in self.seeds]
+
+    def _spec_under(self, settings: Settings) -> Spec:
+        axes = {key: [value] for key, value in settings.items()}
         [cell] = expand(spec_to_dict(self.spec) | {"sweep": axes}, self.base)
-        return [Cell(replace(cell.spec, seed=seed)) for seed in self.seeds]
+        return cell.spec
 
     @cached_property
     def families(self) -> list[Family]:
@@ -85,21 +91,32 @@ class Question:
             raise SpecError("search.runs", f"must be at least {least}, to try both ends of each range.")
         return families
 
-    def with_attackers(self, count: int) -> Settings:
-        key = str(self.asked.breakdown)
-        return {key: count if key.endswith(".count") else round(count / self.spec.workers, 6)}
+    def with_attackers(self, settings: Settings, count: int) -> Settings:
+        """So many in all the tables together."""
+        return settings | self._with_own(count - self.other_attackers(settings))
 
-    def most_attackers(self, settings: Settings) -> int:
-        """That a run accepts. One worker stays honest."""
-        self.check(settings | self.with_attackers(1))
-        low, high = 1, min(self.spec.workers - 1, int(self.asked.most * self.spec.workers + 1e-9))
+    def other_attackers(self, settings: Settings) -> int:
+        """Of the tables whose number the breakdown does not vary."""
+        spec = self._spec_under(settings | self._with_own(1))
+        return replace(spec, worker=WorkerSpec()).attackers_drawn - 1
+
+    def attackers_to_try(self, settings: Settings) -> range:
+        """The numbers that a run accepts, from that of the other tables alone. One worker stays honest."""
+        self.check(settings | self._with_own(1))
+        others, workers = self.other_attackers(settings), self.spec.workers
+        low, high = others + 1, min(workers - 1, int(self.asked.most * workers + 1e-9))
         if high < low:
-            raise SpecError("search.most", f"is less than one of {self.spec.workers} workers.")
+            beside = f", beside the {others} of the other attack tables" * bool(others)
+            raise SpecError("search.most", f"leaves room for no attacker among {workers} workers{beside}.")
         while low < high:
             middle = (low + high + 1) // 2
-            is_accepted = self._accepts(settings | self.with_attackers(middle))
+            is_accepted = self._accepts(self.with_attackers(settings, middle))
             low, high = (middle, high) if is_accepted else (low, middle - 1)
-        return low
+        return range(max(1, others), low + 1)
+
+    def _with_own(self, count: int) -> Settings:
+        key = str(self.asked.breakdown)
+        return {key: count if key.endswith(".count") else round(count / self.spec.workers, 6)}
 
     def check(self, settings: Settings) -> None:
         check_settings(self.cells(settings)[0].spec, self.base)
@@ -133,7 +150,7 @@ def questions_of(
     if not (asked.worst or asked.breakdown):
         example = 'worst = {"attack.0.z" = [0.1, 4]} or breakdown = "attack.0.share"'
         raise SpecError("search", f"accepts a table [search], with {example} below it.")
-    if asked.breakdown and not re.fullmatch(r"attack\.\d+\.(share|count)", asked.breakdown):
+    if asked.breakdown and not re.fullmatch(NUMBER_KEY, asked.breakdown):
         raise SpecError("search.breakdown", 'accepts an attack\'s share or count, such as "attack.0.share".')
     if asked.breakdown and asked.measure == "backdoor_rate":
         raise SpecError("search.measure", "cannot be backdoor_rate for a breakdown: no attack gives no rate.")
