@@ -39,6 +39,27 @@ def test_the_portion_holds_for_batches_under_any_schedule(tmp_path, monkeypatch,
     assert rows.mean() == pytest.approx(portion, abs=0.005)  # over three standard errors
 
 
+@pytest.mark.parametrize("name", ["backdoor", "dba"])
+@pytest.mark.parametrize(("portion", "sizes"), [(0.01, [32] * 64), (0.05, [8, 8, 5] * 2), (0.125, [8, 2])])
+def test_every_round_of_local_batches_has_the_portion(tmp_path, monkeypatch, name, portion, sizes):
+    attack, counts = {"name": name, "count": 1, "portion": portion}, []
+    [coalition] = Roster(
+        make_spec(tmp_path, attack=[attack], worker={"local_epochs": 1}), tmp_path
+    ).coalitions
+
+    def train(job, factor, tamper):
+        batches = (tamper(torch.zeros(size, 30), torch.ones(size, dtype=torch.int64)) for size in sizes)
+        counts.append(sum(int((y == 0).sum()) for _, y in batches))
+
+    monkeypatch.setattr(poison, "write_scaled", train)
+    for step in range(1, 200):
+        coalition.attack.write_input(
+            SimpleNamespace(task=SimpleNamespace(classes=2)), coalition.turn(step, 0)
+        )
+    due = portion * sum(sizes)
+    assert set(counts) == {int(due), int(due) + 1} and np.mean(counts) == pytest.approx(due, abs=0.12)
+
+
 @pytest.mark.parametrize(("portion", "rows"), [(0.01, [0]), (0.25, [0, 4]), (0.375, [0, 3, 6])])
 def test_a_stored_run_poisons_the_rows_that_it_did(tmp_path, monkeypatch, portion, rows):
     roster = Roster(as_of(0, backdoor(tmp_path, portion=portion)), tmp_path)

@@ -47,6 +47,18 @@ SCENES = {
         "attack": [{"name": "label_flip", "via": "data", "count": 10}],
         "worker": {"participation": 0.3},
     },
+    "expelled at once": {"attack": [{"name": "alie", "count": 3, "from_step": 4}], "audit": {"spot": 13}},
+    "beside attacks on the protocol": {
+        "attack": [
+            {"name": "flood", "ids": [0], "frames": 1},
+            {"name": "false_accuser", "ids": [1]},
+            {"name": "bad_owner", "ids": [2]},
+            {"name": "silent", "ids": [3]},
+            {"name": "sign_flip", "ids": [4, 5], "from_step": 3},
+            {"name": "equivocate", "same_as": 4, "from_step": 3},
+        ],
+        "audit": ALONE,
+    },
     "no strike": {"attack": [{"name": "sign_flip", "count": 3, "chance": 0}]},
 }
 ROWS = np.random.default_rng(1).normal(size=(12, 50)).astype(np.float32) + 1
@@ -62,10 +74,12 @@ def test_the_figures_are_those_of_plain_numpy(tmp_path, scene):
     folder, summary = simulated(tmp_path, steps=10, **tables)
     admitted = [[entry.worker for entry in record_of(folder, step).entries] for step in range(1, 11)]
     expected = [(workers, *own["lot"](workers, step)) for step, workers in enumerate(admitted, 1)]
-    assert_reported(folder, expected, summary.attackers * ("poisoned" in scene))
+    assert_reported(
+        folder, expected, summary.attackers * ("poisoned" in scene), range(4 * ("protocol" in scene))
+    )
     assert list(turncoat.Run(folder).suspicion.score) == [score for each in expected for score in each[1]]
-    assert (summary.detection_tpr is None) == (scene == "no strike")
-    assert bool(summary.convicted) == (scene in ("expelled", "late and resting"))
+    assert (summary.detection_tpr is None) == (scene in ("no strike", "expelled at once"))
+    assert bool(summary.convicted) == (scene not in ("poisoned and drawn", "no strike"))
     assert "poisoned" not in scene or any(not line.honest_admitted for line in read_metrics(folder))
     assert verdict(folder)[0]
 

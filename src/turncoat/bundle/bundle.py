@@ -402,7 +402,7 @@ def _write_manifest(
     start: BranchStart | None,
     names_encoding: bool,
 ) -> Manifest:
-    root_size = (defense := make_defense(spec, folder)).root_size
+    root_size, roster = (defense := make_defense(spec, folder)).root_size, Roster(spec, folder)
     remarks = (
         task.remarks
         | remarks_on_weights(spec, folder)
@@ -419,7 +419,7 @@ def _write_manifest(
         model=hash_of(initial_state(spec, folder)[1]),
         public_keys=[Signer(key_seed(secret, run_id, worker)).public for worker in range(spec.workers)],
         files=_hash_files(folder),
-        conventions=Roster(spec, folder).conventions | remarks,
+        conventions=roster.conventions | remarks,
         made_with=made_with(read_description(folder).gpu),
         most_stripes=stripes_for(spec.workers),
         edition=EDITION,
@@ -432,6 +432,7 @@ def _write_manifest(
         names_encoding=names_encoding,
         spread=spread_of(spec, folder),
         columns=task.columns,
+        planters=roster.planters(*task.some_tests),
         probes=probe_parts(parts_to_probe(plugins_of_steps(spec, folder), root_size), folder, root_size),
     )
     (folder / FILE_NAME).write_bytes(manifest.encode())

@@ -192,6 +192,7 @@ class StepMeasures:
     ]  # whose inputs an attack saw although they were left out, or did not see and should have
     detection: Detection
     attackers_flagged: list[int] | None  # if the defense gave flags
+    unmet: list[int]  # who struck, but not with a false or poisoned input that reached the defense
 
 
 def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = False) -> StepMeasures:
@@ -200,15 +201,21 @@ def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = F
     parts = _final_observations(notes, record, slices := slices_for(roster.spec))
     deviation = sum((part.deviation for part in parts), Deviation())
     weights = [part.attacker_weight for part in parts if part.attacker_weight is not None]
-    active = {entry.worker for entry in record.entries}.union(record.left_out)  # the rest took no part
+    admitted = {entry.worker for entry in record.entries}
+    active = admitted.union(record.left_out)  # the rest took no part
     senders = {worker for crafting in roster.plan(record.step).craftings for worker in crafting.senders}
     missed = {worker for worker in senders & active - set(record.caught) if not notes.sights(worker)[0]}
     if not as_before:
         missed |= absent_strikers(roster, record.step, record.left_out, record.caught)
     lies = notes.lies()
-    strikes = _strikes(record, roster, active, missed, lies, as_before)
+    false_inputs = {it for it in roster.plan(record.step).writers - missed if (lies or {}).get(it, True)}
+    strikes = _strikes(record, roster, active - missed, false_inputs, lies, as_before)
     struck = sorted(set(record.caught).intersection(roster.attackers).union(*strikes))
-    suspicion = notes.suspicion(record)
+    suspicion, met = notes.suspicion(record), set(struck)
+    if not as_before and "all_strikes_met" not in roster.spec.flaws:
+        met = {
+            it for it in met & admitted if it in false_inputs or _trains_on_poison(roster, record.step, it)
+        }
     flagged = None if not suspicion or suspicion.flagged is None else suspicion.workers[suspicion.flagged]
     return StepMeasures(
         loss=_honest_loss(notes),
@@ -219,8 +226,15 @@ def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = F
         tables=[index for index, workers in enumerate(strikes) if workers],
         not_delivered=bool(missed) or _lacked_company(notes, record, roster, lies or {}),
         misseen=_misseen(notes, record, roster, active),
-        detection=detection_of(suspicion, roster.poisoned.union(struck) if suspicion else ()),
+        detection=detection_of(suspicion, roster.poisoned | met if suspicion else ()),
         attackers_flagged=None if flagged is None else sorted(set(flagged.tolist()) - roster.honest),
+        unmet=sorted(set(struck) - met),
+    )
+
+
+def _trains_on_poison(roster: Roster, step: int, worker: int) -> bool:
+    return any(each.poisons for each in roster.plan(step).striking(worker)) and roster.reads_poison(
+        step, worker
     )
 
 
@@ -291,7 +305,7 @@ def _strikes(
     record: Record,
     roster: Roster,
     active: set[int],
-    missed: set[int],
+    false_inputs: set[int],
     lies: dict[int, bool] | None,
     as_before: bool,
 ) -> list[set[int]]:
@@ -300,7 +314,6 @@ def _strikes(
     An attack on an input has struck only if that differs from the honest one, and by that attack's doing.
     """
     plan, targets = roster.plan(record.step), dict(record.draw.peers)
-    false_inputs = {worker for worker in plan.writers - missed if (lies or {}).get(worker, True)}
     assumes = "assumed_strikes" in roster.spec.flaws
 
     def has_struck(coalition: Coalition, worker: int) -> bool:
@@ -329,7 +342,7 @@ def _strikes(
         return attack.had_occasion(audited=target is not None, false_target=target in false_inputs)
 
     return [
-        {worker for worker in strikers & active - missed if has_struck(coalition, worker)}
+        {worker for worker in strikers & active if has_struck(coalition, worker)}
         for coalition, strikers in plan.strikers.items()
     ]
 

@@ -13,6 +13,8 @@ from itertools import permutations
 from pathlib import Path
 from typing import Any, get_args
 
+import numpy as np
+
 from turncoat.lab.attacks import make_attack
 from turncoat.lab.attacks.backdoors import Dba, Neurotoxin
 from turncoat.lab.attacks.base import Attack, Batch, CraftedAttack, Tamper, Turn
@@ -32,6 +34,7 @@ from turncoat.spec.memory import Buffer
 from turncoat.spec.schema import AttackSpec, Spec
 from turncoat.spec.seeds import derive
 from turncoat.training.data.changed_rows import ChangedRows
+from turncoat.training.randomness import seeded
 from turncoat.training.stored import Form
 
 
@@ -94,7 +97,10 @@ class Coalition:
         return self.attack
 
     def turn(self, step: int, worker: int, section: Buffer | None = None) -> Turn:
-        return Turn(step, worker, derive(self.seed, "turn", step, worker), section, self.flaws)
+        seed, table = derive(self.seed, "turn", step, worker), self.spec.worker
+        return Turn(
+            step, worker, seed, section, self.flaws, table.local_steps > 1 or bool(table.local_epochs)
+        )
 
 
 @dataclass(frozen=True)
@@ -290,13 +296,27 @@ class Roster:
                     "Give it a smaller size.",
                 )
 
+    def planters(self, x: Any, y: Any) -> list[int]:
+        """The tables whose backdoor does to these examples what the scored one does."""
+
+        def shown(coalition: Coalition) -> list[bytes]:
+            with seeded(derive(0, "trigger")):
+                return [
+                    np.asarray(it).tobytes() for it in coalition.attack.with_trigger(x.clone(), y.clone())
+                ]
+
+        if not (self._trigger() and (first := self._first_backdoor)):
+            return []
+        return [
+            index
+            for index, each in enumerate(self.coalitions)
+            if _has_trigger(each) and not self._hides_trigger(each)
+            if each is first or shown(each) == shown(first)
+        ]
+
     @property
     def _first_backdoor(self) -> Coalition | None:
-        def has_trigger(each: Coalition) -> bool:
-            is_named = each.attack.overrides("with_trigger") and "built_in_trigger" not in each.flaws
-            return is_named or isinstance(each.attack, Backdoor)
-
-        return next(filter(has_trigger, self.coalitions), None)
+        return next(filter(_has_trigger, self.coalitions), None)
 
     def _hides_trigger(self, coalition: Coalition) -> bool:
         attack = coalition.attack
@@ -422,6 +442,11 @@ class Roster:
             raise SpecError(
                 where, 'there is no honest worker to see. Use fewer attackers or sees = "coalition".'
             )
+
+
+def _has_trigger(coalition: Coalition) -> bool:
+    is_named = coalition.attack.overrides("with_trigger") and "built_in_trigger" not in coalition.flaws
+    return is_named or isinstance(coalition.attack, Backdoor)
 
 
 def _check_draws(tables: list[Coalition], spec: Spec) -> None:

@@ -48,6 +48,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     norms: tuple[Norm, ...] = ()  # the layers that have them
     spread: float = 1.0  # as in `Timing`
     columns: list[Column] = []  # of its metrics
+    planters: list[int] = []  # the attack tables that plant the backdoor that is scored, after release 0.8.0
     probes: dict[str, Hash] = {}  # of all else that a machine must reproduce (training/probes.py)
 
     @property

@@ -104,6 +104,7 @@ class Metrics(Evaluation, frozen=True, kw_only=True):
     detection_fpr: float | None = None
     detection_auc: float | None = None
     attackers_flagged: list[int] | UnsetType = UNSET  # only if the defense gave flags
+    struck_unmet: list[int] | UnsetType = UNSET  # who struck with no false input that was admitted, if any
 
 
 class Caught(Convicted, frozen=True, kw_only=True):

@@ -94,6 +94,7 @@ def step_metrics(
         detection_fpr=measures.detection.fpr,
         detection_auc=measures.detection.auc,
         attackers_flagged=msgspec.UNSET if measures.attackers_flagged is None else measures.attackers_flagged,
+        struck_unmet=measures.unmet or msgspec.UNSET,
     )
 
 
@@ -132,7 +133,7 @@ def summarize(
     `as_before` counts the time between resumes towards a conviction, as releases up to 0.4.0 did.
     """
     spec = manifest.spec
-    lifespan, outlasts = lifespan_of(spec, metrics)
+    lifespan, outlasts = lifespan_of(spec, manifest.planters, metrics)
     last = metrics[-1] if metrics and len(metrics) == len(lines) else Evaluation()
     times = np.array([step.step_s for step in metrics if step.step_s is not None])
     first_strikes = {worker: step for step in reversed(metrics) for worker in step.struck}
@@ -160,7 +161,10 @@ def summarize(
         values = [value for step in metrics if (value := getattr(step, field)) is not None]
         return _share(math.fsum(values), len(values))
 
-    delays = _delays_of_detection(metrics, first_strikes)
+    first_met = {
+        worker: step for step in reversed(metrics) for worker in {*step.struck} - {*(step.struck_unmet or ())}
+    }
+    delays = None if first_strikes and not first_met else _delays_of_detection(metrics, first_met)
     return Summary(
         name=spec.name,
         state=status.state,
@@ -212,14 +216,14 @@ def summarize(
         detection_fpr=mean("detection_fpr"),
         detection_auc=mean("detection_auc"),
         detection_delay=float(statistics.median(delays.values())) if delays else None,
-        never_flagged=None if delays is None else sorted(first_strikes.keys() - delays),
+        never_flagged=None if delays is None else sorted(first_met.keys() - delays),
     )
 
 
 def _delays_of_detection(
     metrics: Sequence[Metrics], first_strikes: dict[int, Metrics]
 ) -> dict[int, int] | None:
-    """For each attacker that was flagged in or after its first strike. None if no step has flags."""
+    """For each attacker flagged in or after the first strike that the defense met. None without flags."""
     if all(step.attackers_flagged is msgspec.UNSET for step in metrics):
         return None
     return {

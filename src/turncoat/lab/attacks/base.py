@@ -51,6 +51,7 @@ class Turn:
     seed: bytes  # of this attack, worker and step
     section: Buffer | None = None  # of the run's memory; only a request for an input comes with it
     flaws: Collection[str] = ()  # the spec's
+    has_batches: bool = False  # whether the worker may train on several in this step
 
     @cached_property
     def state(self) -> Mapping[Any, Any]:

@@ -112,11 +112,15 @@ class Backdoor(Poisoning, kw_only=True):
         return any(getattr(type(self), name) is not getattr(Backdoor, name) for name in names)
 
     def write_input(self, job: InputJob, turn: Turn) -> float:
-        """The batch takes a drawn place in an endless row of batches, so that no schedule skews the share."""
+        """The step's examples take a drawn place in an endless row, so that no schedule skews the share."""
         place = int.from_bytes(derive(turn.seed, "portion")[:8], "little")
 
         def tamper(x: Any, y: Any) -> Batch:
-            return self.poison_from(place * len(y), turn.flaws, x, y, job.task.classes)
+            nonlocal place
+            first = place * len(y)
+            if turn.has_batches and "same_rows" not in turn.flaws:
+                first, place = place, place + len(y)
+            return self.poison_from(first, turn.flaws, x, y, job.task.classes)
 
         if (held := self._held_in(job)) is None:
             return self._write_tampered(job, turn, tamper)

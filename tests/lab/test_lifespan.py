@@ -1,0 +1,69 @@
+"""A backdoor's lifespan is that of the scored backdoor, from the end of its own attack."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from tests.lab.small_runs import simulated, small_spec, verdict
+from turncoat.protocol.manifest import read_manifest
+from turncoat.results.files import read_metrics
+from turncoat.results.lifespan import lifespan_of
+
+MARK = """
+from turncoat.lab.attacks import Attack, write_scaled
+
+class attack(Attack):
+    value: float = 3.0
+
+    def write_input(self, job, turn):
+        return write_scaled(job, 1.0, self.with_trigger)
+
+    def with_trigger(self, x, y):
+        x[:, :4] = self.value
+        return x, 0 * y
+"""
+DAMP = """
+from turncoat.lab.attacks import CraftedAttack
+
+class attack(CraftedAttack):
+    def craft(self, view):
+        return -0.5 * view.mean
+"""
+
+
+@pytest.mark.parametrize(
+    ("every", "rates", "found"),
+    [
+        (10, "01861", (20, False)),
+        (10, "09119", (0, False)),
+        (10, "00089", (20, True)),
+        (10, "000000099", (0, False)),  # long after any momentum
+        (1, "0" * 20 + "1437748", (2, False)),
+        (100, "81", (80, False)),
+    ],
+)
+def test_it_counts_the_living_steps_also_of_a_strike_that_arrives_late(tmp_path, every, rates, found):
+    spec = small_spec(tmp_path, steps=200, attack=[{"name": "backdoor", "count": 1, "to_step": 20}])
+    steps = [
+        SimpleNamespace(step=every * at, backdoor_rate=int(rate) / 10, attacks_struck=[0])
+        for at, rate in enumerate(rates, 1)
+    ]
+    assert lifespan_of(spec, [0], steps) == found
+
+
+def test_it_begins_when_the_last_table_that_planted_the_scored_backdoor_has_ended(tmp_path):
+    (tmp_path / "mark.py").write_text(MARK)
+    (tmp_path / "damp.py").write_text(DAMP)
+    attack = [
+        {"file": "damp.py", "count": 1},
+        {"name": "backdoor", "count": 3, "factor": 8, "to_step": 6},
+        {"file": "mark.py", "count": 1, "to_step": 7},
+        {"name": "neurotoxin", "count": 0, "to_step": 9},
+        {"name": "backdoor", "count": 1, "target": 1, "value": -3, "to_step": 10},
+        {"file": "mark.py", "count": 1, "value": 2},
+    ]
+    tables = {"evaluate_every": 1, "audit": {"expel": False}, "defense": {"name": "mean"}}
+    run, summary = simulated(tmp_path, attack=attack, **tables)
+    assert read_manifest(run / "bundle")[0].planters == [1, 2, 3]
+    assert all(step.backdoor_rate >= 0.5 for step in read_metrics(run)[6:])
+    assert (summary.backdoor_lifespan, summary.backdoor_outlasts_run) == (12 - 7, True) and verdict(run)[0]
