@@ -18,6 +18,7 @@ from turncoat.results import follow
 from turncoat.results.files import SUMMARY_FILE, read_metrics, write_json
 from turncoat.results.follow import Follower
 from turncoat.results.score import Scorer
+from turncoat.verify.stored_files import StoredFiles
 
 RESULTS = ("steps.jsonl", "metrics.jsonl", SUMMARY_FILE)
 NORMED = """
@@ -127,7 +128,10 @@ def test_a_job_that_is_cancelled_after_its_last_step_stays_stopped(run):
     scorer = Scorer(run)
     scorer.catch_up(FolderHistory(run))
     assert scorer.finish("stopped", "cancelled by ada").state == "stopped"
-    assert verdict(run, [1])[0]
+    files = StoredFiles(run)
+    assert not files.storage_problems() + files.chain_problems(1)
+    files.manifest = replace(files.manifest, run="a job's")  # nobody can cancel a simulation
+    assert not files.result_problems()
 
 
 def test_an_overflow_in_the_last_step_is_divergence(tmp_path):
@@ -161,8 +165,8 @@ def test_an_optimizer_whose_state_overflows_has_diverged(tmp_path, optimizer):
 
     write_json(run / SUMMARY_FILE, finished := replace(summary, state="finished", reason=""))
     assert "wrong about how the run ended" in verdict(run)[1]
-    rewrite_results(run, finished, None)  # as up to 0.7.0
-    assert verdict(run)[0]
+    rewrite_results(run, finished, None)  # as only a release up to 0.7.0 would have written
+    assert "gives overflows as None" in verdict(run)[1]
 
 
 def test_an_optimizer_whose_state_is_only_large_has_not_diverged(tmp_path):

@@ -31,18 +31,23 @@ def default_period(spec: Spec, test_count: int) -> int:
     return max(period for period in ROUND_PERIODS if period <= max(1, wanted))
 
 
+def is_due(spec: Spec, test_count: int, step: int) -> bool:
+    period = spec.evaluate_every or default_period(spec, test_count)
+    return step % period == 0 or (step == 1 and not spec.evaluate_every)
+
+
 class Evaluations:
     """Without an `evaluate`, an `Evaluator` makes them."""
 
     def __init__(self, spec: Spec, bundle: Path, evaluate: Evaluate | None) -> None:
         self._spec, self._bundle = spec, bundle
-        self._period = spec.evaluate_every or default_period(spec, len(map_array(bundle, "test_y")))
+        self._test_count = len(map_array(bundle, "test_y"))
         self._evaluator, self._walker = Evaluator(bundle, True), Evaluator(bundle)  # each has its own modes
         self._evaluate = evaluate or self._evaluator.evaluate
         self._version: Version | None = None
 
     def is_due(self, step: int) -> bool:
-        return step % self._period == 0 or (step == 1 and not self._spec.evaluate_every)
+        return is_due(self._spec, self._test_count, step)
 
     def of(self, history: History, step: int) -> Evaluation:
         """Empty if the step's model has been thinned, which releases up to 0.4.0 did too soon."""

@@ -555,7 +555,7 @@ FLAWS = (
     Flaw("all_strikes_met", "attack", lambda spec: bool(spec.attack), ""),
 )
 EDITION = len(FLAWS)
-EDITION_0_6 = 36
+EDITION_0_6, EDITION_0_7, EDITION_0_8 = 36, 69, 82
 AFTER_0_6 = frozenset(flaw.name for flaw in FLAWS[EDITION_0_6:])
 
 

@@ -19,6 +19,7 @@ from turncoat.spec.frozen.boundary import tidy_up
 from turncoat.system.failures import errno_of
 from turncoat.system.room import usable_cores
 from turncoat.verify.room import room_to_replay
+from turncoat.verify.scored_steps import deciding_steps
 from turncoat.verify.stored_files import StoredFiles
 
 __all__ = ["CannotReproduce", "sample_steps", "verify"]
@@ -112,13 +113,14 @@ def _problems(run: Path, named: list[int] | None, cores: int) -> list[str]:
     elif failed_to_repeat(files.summary):
         tell(f"recomputing may give other values, because the run failed: {files.summary.reason}")
 
+    spec = files.manifest.spec
+    sampled = deciding_steps(spec, files.summary, files.metrics).union(sample_steps(spec, head))
+
     from turncoat.verify.recheck import recheck  # loads PyTorch
 
     with blaming_variables(run):
         spill = room_to_replay(files.manifest, cores)
-        problems = recheck(
-            files, sample_steps(files.manifest.spec, head) if named is None else named, cores, spill
-        )
+        problems = recheck(files, sorted(sampled) if named is None else named, cores, spill)
     if problems:
         refuse_other_variables(run, problems[0])
     return problems

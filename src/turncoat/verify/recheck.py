@@ -22,6 +22,7 @@ from turncoat.replay.replayer import Replayer
 from turncoat.replay.slots import Spill
 from turncoat.results.summary import over_bound
 from turncoat.system.processes.starter import fork_starter
+from turncoat.verify.divergence import divergence_problems, workers_to_ask
 from turncoat.verify.progress import Progress
 from turncoat.verify.rescoring import Rescoring, evaluators_for
 from turncoat.verify.stored_files import StoredFiles
@@ -58,8 +59,8 @@ class _Recheck(Replayer):
 
     def run(self) -> list[str]:
         files = self._files
-        self.reach(Goals(steps=self._named, proofs=files.convicting, last=files.head, state=True))
-        self._problems += self._rescoring.problems()
+        self.reach(Goals(self._named, files.convicting, files.head, workers_to_ask(files), state=True))
+        self._problems += divergence_problems(files, self.engine) + self._rescoring.problems()
         if files.summary and files.summary.void_convictions:
             tell(f"convictions: void, because the run's code {NOT_REPEATABLE}")
         else:

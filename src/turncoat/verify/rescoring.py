@@ -9,9 +9,12 @@ from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from queue import LifoQueue
 
+from msgspec.structs import replace
+
 from turncoat.bundle.needs import PYTORCH_BYTES, engine_bytes
 from turncoat.results.evaluator import Evaluator
 from turncoat.results.files import METRICS_FILE, Evaluation
+from turncoat.spec.flaws import EDITION_0_8
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Column
 from turncoat.system.room import free_memory_bytes
@@ -83,6 +86,8 @@ class Rescoring:
         while len(self._waiting) > leave:
             step, evaluating = self._waiting.popleft()
             logged, repeated = evaluation_of(self._files.metrics[step - 1]), evaluating.result()
+            if logged.overflows is None and self._files.manifest.edition < EDITION_0_8:  # it did not look
+                repeated = replace(repeated, overflows=None)
             if not _agree(logged, repeated, self._test_labels, self._files.manifest.columns):
                 self._problems += [
                     f"step {step}: {wrong}" for wrong in differences(METRICS_FILE, logged, repeated)
@@ -106,7 +111,7 @@ def _agree(logged: Evaluation, repeated: Evaluation, labels: int, columns: Seque
         logged.figures.keys() == repeated.figures.keys()
         and all(map(near_in, columns))
         and near(logged.loss, repeated.loss, LOSS_ROUNDING * max(1.0, repeated.loss or 0.0))
-        and logged.overflows in (None, repeated.overflows)
+        and logged.overflows == repeated.overflows
         and near(logged.accuracy, repeated.accuracy, NEAR_TIES / labels)
         and near(logged.backdoor_rate, repeated.backdoor_rate, NEAR_TIES / labels)
     )

@@ -20,7 +20,7 @@ from turncoat.lab.roster import Roster
 from turncoat.ledger.errors import Damaged
 from turncoat.process.fork_pool import ForkPool
 from turncoat.protocol.lead import Status
-from turncoat.protocol.manifest import FormatError, planned_ends, read_manifest
+from turncoat.protocol.manifest import SIMULATION, FormatError, planned_ends, read_manifest
 from turncoat.protocol.record import (
     ChainState,
     Record,
@@ -32,7 +32,7 @@ from turncoat.protocol.record import (
 )
 from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.storing import is_spread
-from turncoat.results.ending import ending_of, overflowed
+from turncoat.results.ending import CANCELLED, ending_of, overflowed
 from turncoat.results.false_convictions import ending, first_innocent
 from turncoat.results.files import (
     BUNDLE,
@@ -50,12 +50,16 @@ from turncoat.results.files import (
     read_written_status,
 )
 from turncoat.results.summary import step_line, step_metrics, summarize
+from turncoat.spec.flaws import EDITION_0_6, EDITION_0_8
+from turncoat.training.stored import map_array
 from turncoat.verify.chain import record_problems, stores_only_momenta
 from turncoat.verify.listed_history import ListedHistory
+from turncoat.verify.scored_steps import blanked_steps
 
 # Up to 0.6.0, their last bits depend on the version of Python. Each has the margin for a sum that cancels.
 SUMMED_FIELDS = {"attacker_weight": 1e-14, "seconds_to_conviction": 1e-7}
 SUM_ROUNDING = 1e-14
+WITH_RESULT = ("finished", "diverged")
 
 R = TypeVar("R", Summary, Metrics)
 
@@ -142,7 +146,7 @@ class StoredFiles:
         if len(self.metrics) > len(lines):
             return [f"step {len(lines) + 1}: {METRICS_FILE} lists it, and {STEPS_FILE} does not"]
         if summary is None:
-            if self._written and self._written.state in ("finished", "diverged"):  # nothing resumes these
+            if self._written and self._written.state in WITH_RESULT:  # nothing resumes these
                 return [f"step {self.head}: {SUMMARY_FILE} is missing, and the run {self._written.state}"]
             return []
         problems = [
@@ -173,6 +177,7 @@ class StoredFiles:
             return [*problems, f"step {len(self.metrics) + 1}: its line in {METRICS_FILE} is missing"]
         if not self._may_end(status, len(lines)):
             problems.append(f"step {len(lines)}: {SUMMARY_FILE} is wrong about how the run ended")
+        problems += [f"step {step}: {METRICS_FILE} lacks its score" for step in self._blanked(summary)]
         return problems + [
             f"step {len(lines)}: {wrong}" for wrong in differences(SUMMARY_FILE, summary, expected)
         ]
@@ -189,16 +194,32 @@ class StoredFiles:
                 )
         return [str(Damaged(step, problem)) for step, problem in history.check_unlogged()]
 
+    def _blanked(self, summary: Summary) -> list[int]:
+        steps = {it.step for it in self.metrics[-1:] if summary.state in WITH_RESULT and not it.is_scored}
+        if self.manifest.edition >= EDITION_0_6:  # earlier releases scored by the clock, or thinned too soon
+            test_count = len(map_array(self.bundle, "test_y"))
+            steps.update(
+                blanked_steps(self.manifest.spec, self._ends, test_count, self.metrics, self.history)
+            )
+        return sorted(steps)
+
     def _may_end(self, status: Status, listed: int) -> bool:
         spec = self.manifest.spec
         innocent = first_innocent(self.roster, (each for step in self.metrics for each in step.convicted))
         if innocent and status == ending(self.roster, innocent, status):
             return True
-        if len(self.metrics) == spec.steps and status == Status("finished"):
-            last = self.metrics[-1]
-            return last.loss is None or not last.overflows  # up to 0.4.0, also of a last model that overflows
-        if len(self.metrics) == spec.steps and self.metrics[-1].loss is None and status == overflowed(listed):
-            return True  # also of a model that had outlived such a loss
+        is_cancelled = status.state == "stopped" and status.reason.startswith(CANCELLED)
+        if status.state in ("starting", "running") or (is_cancelled and self.manifest.run == SIMULATION):
+            return False
+        if status.state in WITH_RESULT and listed != self.head:
+            return False
+        was_diverged = self._written and self._written.state == "diverged" and len(self.metrics) == self.head
+        if was_diverged and status.state not in WITH_RESULT and not is_cancelled:  # nothing resumes that
+            return False
+        if self.manifest.edition < EDITION_0_8 and len(self.metrics) == spec.steps:
+            last = self.metrics[-1]  # earlier releases judged a test loss that overflows in other ways
+            if last.loss is None and status in (Status("finished"), overflowed(listed)):
+                return True
         return status == ending_of(spec, status, listed, self.metrics)
 
     def _record(self, step: int) -> Record:
