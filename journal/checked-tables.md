@@ -7,7 +7,7 @@ A reviewer could verify one run, but nothing tied a `.tex` file to its 27 runs, 
 | What does ± mean? | Still the standard deviation. The interval follows in brackets | Making ± the interval. Every caption written for an earlier export would turn wrong in silence |
 | Which test? | A paired t-test against each rival. A claim that needs all its tests to pass needs no correction for their number | Wilcoxon's and permutation tests, which cannot reach 5% with under six seeds. A test against the runner-up alone, which a noisier third may beat on most seeds |
 | Where does t come from? | mpmath, which PyTorch installs anyway, and which gives the same bits on any processor | SciPy: over 100 MB for one quantile |
-| How are exports compared? | Made again, and compared by the columns, measures and cells that the stored ones have | By bytes, which fails every sweep of another release, and `runs.csv` wherever the folder is moved. By recorded hashes, which whoever edits a table can write too |
+| How are exports compared? | Made again by the rules of each release that could read the runs, and compared in full | By what the stored ones have, which [passed false tables](bugs/verify-believes-tables.md). By bytes, which fails every sweep of another release, and `runs.csv` wherever the folder is moved. By recorded hashes, which whoever edits a table can write too |
 | Which runs are verified? | All in the folder | Only the listed cells, as first written. `report DIR` also counts earlier sweeps' runs, so a table could have rested on unchecked ones |
 | How is the spec stored? | As TOML with each key in its place | `tomli_w`'s own order. It moves tables last, which changes the order of the axes, and with it each cell's name and folder |
 

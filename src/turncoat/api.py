@@ -38,7 +38,6 @@ from turncoat.spec import Spec, SpecError, read_toml
 from turncoat.spec.sweep import expand, is_sweep, override_all
 from turncoat.training.state import MODEL_ROW
 from turncoat.training.stored import read_description
-from turncoat.verify.command import verify
 
 if TYPE_CHECKING:
     import torch
@@ -181,7 +180,9 @@ class Run:
 
     def verify(self, steps: Sequence[int] | None = None) -> bool:
         """What `turncoat verify` does. It prints what it finds."""
-        return verify(self.folder, steps)
+        from turncoat.report.sweep_check import verify_reported_run  # loads Matplotlib
+
+        return verify_reported_run(self.folder, steps)
 
     def report(self, out: AnyPath | None = None) -> Path:
         return write_report([self.folder], Path(out or self.folder / "report.html"))

@@ -1,7 +1,9 @@
 """A sweep's folder, from the shards that fill it to the reviewer who unpacks and verifies it."""
 
+import base64
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -15,6 +17,9 @@ import pytest
 from tests.command import COMMAND
 from turncoat.report import sweep_check
 from turncoat.report.packing import pack
+from turncoat.report.page import render_report
+from turncoat.report.page_check import DRAWING, SAVED, page_difference
+from turncoat.report.releases import Release
 from turncoat.simulate.sweep_folder import Shard, SweepFolder
 from turncoat.spec import SpecError
 from turncoat.spec.sweep import expand, experiment_of, load_sweep
@@ -127,6 +132,37 @@ def drop_a_row(folder):
     file.write_bytes(b"".join([head, *rest]))
 
 
+def drop_a_column(folder):
+    lines = (file := folder / "export/table.csv").read_text().splitlines()
+    file.write_text("".join(f"{line.rpartition(',')[0]}\n" for line in lines))
+
+
+def drop_a_measure(folder):
+    lines = (file := folder / "export/table.csv").read_text().splitlines(keepends=True)
+    file.write_text("".join(line for line in lines if ",loss," not in line))
+
+
+def change_a_copied_export(folder):
+    (folder / "export/.turncoat-export.json").unlink()
+    replace_in((folder / "export").rename(folder / "tables") / "runs.csv", "finished", "diverged")
+
+
+def change_a_saved_table(folder):
+    old = dict(SAVED.findall((folder / "report.html").read_text()))["table.csv"]
+    new = base64.b64decode(old).replace(b"accuracy,0.", b"accuracy,0.9")
+    replace_in(folder / "report.html", old, base64.b64encode(new).decode())
+
+
+def mark_a_cell_without_the_libraries(folder):
+    next(folder.glob("libraries-*.txt")).unlink()
+    replace_in(folder / "report.html", "]</small></td>", ']</small><small class="best">best</small></td>')
+
+
+def change_the_page_beside_a_search(folder):
+    (folder / "search.json").write_text("{}")
+    replace_in(folder / "report.html", '"><b>', '"><b>1')
+
+
 @pytest.mark.parametrize(
     ("change", "named"),
     [
@@ -136,7 +172,18 @@ def drop_a_row(folder):
         (lambda it: replace_in(it / "report.html", '"><b>', '"><b>1'), "report.html"),
         (lambda it: replace_in(it / "planned.toml", "factor = 50", "factor = 500"), "planned.toml"),
         (lambda it: shutil.rmtree(next((it / "runs").iterdir())), "does not follow"),
+        (lambda it: replace_in(it / "export/grid-accuracy-map.svg", " ± ", "1 ± "), "map.svg"),
+        (
+            lambda it: replace_in(it / "report.html", 'style="background:#', 'style="background:#0'),
+            "report.html",
+        ),
         (drop_a_row, "table.csv"),
+        (drop_a_column, "it lacks the column"),
+        (drop_a_measure, "table.csv"),
+        (change_a_copied_export, "tables/runs.csv"),
+        (change_a_saved_table, "in the table.csv that it holds"),
+        (mark_a_cell_without_the_libraries, "report.html"),
+        (change_the_page_beside_a_search, "report.html"),
         (drop_a_seed, "planned.json lacks"),
         (repeat_the_lucky_seed, "they differ in"),
     ],
@@ -147,6 +194,17 @@ def test_verify_names_what_does_not_follow(copy, monkeypatch, change, named):
     said = []
     assert not sweep_check.verify_sweep(copy, report=said.append)
     assert any(line.startswith("FAILED") and named in line for line in said), said
+
+
+@pytest.mark.parametrize("release", [Release.THIS, Release.V0_8])
+def test_no_number_of_a_page_can_be_changed_and_no_row_left_out(made, release):
+    page = SAVED.sub(r'\1"', DRAWING.sub("", render_report([made]))).partition("<body>")[2]
+    page = page if release is Release.THIS else page[: page.index("Settings that")]
+    page = page if release is Release.THIS else re.sub(r"Mean ± standard.*|A cell is the mean", "", page)
+    texts = re.finditer(r">([^<]*\d[^<]*)<", page)
+    false = [f"{page[: text.start(1)]}9{page[text.start(1) :]}" for text in texts]
+    false += [page.replace(row, "", 1) for row in re.findall(r"<tr title.*?</tr>|<li>.*?</li>", page, re.S)]
+    assert len(false) > 100 and all(page_difference(each, page, release) for each in false)
 
 
 def test_verify_names_the_cell_whose_result_was_changed(copy):

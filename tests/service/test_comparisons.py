@@ -90,7 +90,7 @@ def test_the_worst_case_is_over_the_attacks_and_only_a_limit_while_one_has_no_re
     worst = [grid.outcomes(ACCURACY)[WORST_CASE, column] for column in ("mean", "median")]
     assert [(each.text(ACCURACY), each.attack, each.caveat) for each in worst] == [
         ("10.0", "alie", ""),
-        ("≤ 80.0", "alie", "1 failed"),
+        ("≤ 80.0", "alie", "1 failed under ipm"),
     ]
     assert latex_table(grid, ACCURACY).decode().splitlines()[3:-2] == [
         r"{} & mean & median \\",
@@ -99,7 +99,7 @@ def test_the_worst_case_is_over_the_attacks_and_only_a_limit_while_one_has_no_re
         r"{alie} & 10.0 & 80.0 \\",
         r"{ipm} & 30.0 & -- {\scriptsize(1 failed)} \\",
         r"\midrule",
-        r"{worst case, without the control} & 10.0 & $\le$ 80.0 {\scriptsize(1 failed)} \\",
+        r"{worst case, without the control} & 10.0 & $\le$ 80.0 {\scriptsize(1 failed under ipm)} \\",
     ]
 
 
@@ -163,16 +163,15 @@ def test_the_worst_backdoor_is_only_a_limit_while_one_has_no_result_at_all(tmp_p
         write_planned(tmp_path, [planned(tmp_path, "x", "stopped", attack=attacks[2])])
     [grid] = gather([tmp_path]).grids
     worst = grid.outcomes(BACKDOOR)[WORST_CASE, grid.columns[0]]
-    assert (worst.text(BACKDOOR), worst.caveat) == ("≥ 10.0", "1 stopped")
+    assert (worst.text(BACKDOOR), worst.caveat) == ("≥ 10.0", "1 stopped under backdoor (count=2, factor=3)")
 
 
-def test_close_cells_get_distinct_colours_beside_one_that_collapsed(tmp_path):
+def test_cells_that_read_the_same_look_the_same_and_close_ones_alike(tmp_path):
     [grid] = make_runs(tmp_path, *cells(0.85, 0.845, 0.1, 0.84, 0.85)).grids
     colours = heat_colours(grid.outcomes(ACCURACY), ACCURACY)
     order = [("no attack", "mean"), ("ipm", "mean"), ("no attack", "median"), ("alie", "median")]
     first, same, second, third = (bytes.fromhex(colours[cell][0][1:]) for cell in order)
-    assert first == same
-    assert min(abs(first[0] - second[0]), abs(second[0] - third[0])) > 60
+    assert first == same and 0 < first[0] - second[0] < first[0] - third[0] < 20
 
 
 def test_users_text_is_no_command_in_latex_and_no_path_for_tensorboard(tmp_path):

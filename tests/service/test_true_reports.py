@@ -69,8 +69,8 @@ def test_a_seed_whose_loss_overflowed_counts_against_its_defense(tmp_path):
     change_summary(tmp_path / "runs" / "mean alie 2", loss=0.01)
     [grid] = gather([tmp_path / "runs"]).grids
     table = latex_table(grid, LOSS).decode()
-    for row in ("alie", "worst case"):
-        assert rf"{{{row}}} & $\infty$ {{\scriptsize(1 diverged)}} & " in table
+    for row, note in (("alie", "1 diverged"), ("worst case", "1 diverged under alie")):
+        assert rf"{{{row}}} & $\infty$ {{\scriptsize({note})}} & " in table
     colours = heat_colours(grid.outcomes(LOSS), LOSS)
     assert colours["alie", "mean"] != colours["alie", "median"] == colours["ipm", "mean"]
     export([tmp_path / "runs"], tmp_path / "out")

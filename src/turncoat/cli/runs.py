@@ -13,7 +13,7 @@ from turncoat.cli import flags
 from turncoat.cli.display import ProgressDisplay, plain, summary_text
 from turncoat.cli.tracking import Track, tracking_folders
 from turncoat.protocol.lead import Status
-from turncoat.results.files import BUNDLE, Progress, Summary
+from turncoat.results.files import BUNDLE, REPORT_FILE, Progress, Summary
 from turncoat.spec import Spec, SpecError, load_spec
 from turncoat.spec.schema import MAX_STEPS
 from turncoat.tracking.order import Name
@@ -126,7 +126,10 @@ def verify(
     from turncoat.process.clean_process import CannotReproduce
 
     if any((folder / name).is_dir() for name in (BUNDLE, "machines")):
-        from turncoat.verify.command import verify as check
+        if (folder / REPORT_FILE).exists() or any(folder.glob("*.csv")) or any(folder.glob("*/*.csv")):
+            from turncoat.report.sweep_check import verify_reported_run as check  # loads Matplotlib
+        else:
+            from turncoat.verify.command import verify as check  # type: ignore[assignment]
     elif (folder / PLANNED_FILE).is_file() or any(folder.glob(f"*/{BUNDLE}")):
         from turncoat.report.sweep_check import verify_sweep as check  # type: ignore[assignment]
     else:

@@ -5,7 +5,7 @@ repeats of one seed are averaged first. A diverged run counts with its last comm
 leaving it out would flatter the defense. A run that failed, was stopped or never began does not count.
 Its cell says so, and is not ranked: the seeds that survived may be the lucky ones. The same holds for a
 cell in which only some runs have a figure, or an attack never struck.
-A cell is marked best only if paired tests over the seeds agree, and never with a diverged or wrecked model.
+`ranking` says which cells are best.
 """
 
 import math
@@ -19,9 +19,11 @@ from functools import cached_property, partial
 import numpy as np
 
 from turncoat.lab.attacks import BACKDOORS
+from turncoat.report import grains
 from turncoat.report.curves import Curve, drawn_columns
 from turncoat.report.estimates import BySeed, Estimate, estimate, paired_difference
 from turncoat.report.labels import NO_ATTACK, Place, Variant, label_order, variant_label, variant_order
+from turncoat.report.releases import Release
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import Summary
 from turncoat.spec.schema import Column
@@ -40,6 +42,12 @@ class Measure:
     of: Callable[[Summary], float | None]
     column: Column | None = None  # if it is a metric's
     is_cut: Callable[[Summary], bool | None] = lambda _: False  # by the run's end, and so only a limit
+    grain: Callable[[StoredRun], float] = grains.none
+
+    @property
+    def shows_ruin(self) -> bool:
+        """Whether a useless model does badly by it. It may do well by a backdoor's rate, or one class's."""
+        return self.column.ranks if self.column else self in (ACCURACY, LOSS)
 
     def of_run(self, run: StoredRun) -> float | None:
         has_it = self.column is None or _identity(self.column) in map(_identity, run.columns)
@@ -103,8 +111,17 @@ def steps_to_conviction(summary: Summary) -> float | None:
     return statistics.median(waits) if waits else None
 
 
-ACCURACY = Measure("accuracy", "Final test accuracy, %", True, True, lambda s: s.accuracy)
-BACKDOOR = Measure("backdoor_rate", "Backdoor success, %", True, False, lambda s: s.backdoor_rate)
+ACCURACY = Measure(
+    "accuracy", "Final test accuracy, %", True, True, lambda s: s.accuracy, grain=grains.example
+)
+BACKDOOR = Measure(
+    "backdoor_rate",
+    "Backdoor success, %",
+    True,
+    False,
+    lambda s: s.backdoor_rate,
+    grain=grains.triggered_example,
+)
 LOSS = Measure("loss", "Final test loss", False, False, _loss)
 ATTACKER_SHARE = Measure(
     "worst_attacker_share",
@@ -112,15 +129,42 @@ ATTACKER_SHARE = Measure(
     True,
     False,
     lambda s: s.worst_attacker_share if s.attackers else None,
+    grain=grains.input_of_a_step,
 )
 DETECTION = (
-    Measure("detection_tpr", "True positive rate, %", True, True, lambda s: s.detection_tpr),
-    Measure("detection_fpr", "False positive rate, %", True, False, lambda s: s.detection_fpr),
-    Measure("detection_auc", "AUC of the defense's scores, %", True, True, lambda s: s.detection_auc),
     Measure(
-        "detection_delay", "Steps from first strike to first flag", False, False, lambda s: s.detection_delay
+        "detection_tpr",
+        "True positive rate, %",
+        True,
+        True,
+        lambda s: s.detection_tpr,
+        grain=grains.attackers_input,
     ),
-    Measure("never_flagged", "Attackers never flagged", False, False, _never_flagged),
+    Measure(
+        "detection_fpr",
+        "False positive rate, %",
+        True,
+        False,
+        lambda s: s.detection_fpr,
+        grain=grains.honest_input,
+    ),
+    Measure(
+        "detection_auc",
+        "AUC of the defense's scores, %",
+        True,
+        True,
+        lambda s: s.detection_auc,
+        grain=grains.honest_input,
+    ),
+    Measure(
+        "detection_delay",
+        "Steps from first strike to first flag",
+        False,
+        False,
+        lambda s: s.detection_delay,
+        grain=grains.one,
+    ),
+    Measure("never_flagged", "Attackers never flagged", False, False, _never_flagged, grain=grains.one),
 )
 MEASURES = (
     ACCURACY,
@@ -132,13 +176,28 @@ MEASURES = (
         False,
         lambda s: s.backdoor_lifespan,
         is_cut=lambda s: s.backdoor_outlasts_run,
+        grain=grains.evaluation,
     ),
     LOSS,
-    Measure("attackers_convicted", "Attackers convicted, %", True, True, _convicted_share),
     Measure(
-        "steps_to_conviction", "Steps from first strike to conviction", False, False, steps_to_conviction
+        "attackers_convicted", "Attackers convicted, %", True, True, _convicted_share, grain=grains.attacker
     ),
-    Measure("honest_included", "Honest inputs admitted, %", True, True, lambda s: s.honest_included),
+    Measure(
+        "steps_to_conviction",
+        "Steps from first strike to conviction",
+        False,
+        False,
+        steps_to_conviction,
+        grain=grains.one,
+    ),
+    Measure(
+        "honest_included",
+        "Honest inputs admitted, %",
+        True,
+        True,
+        lambda s: s.honest_included,
+        grain=grains.honest_input,
+    ),
     ATTACKER_SHARE,
     *DETECTION,
 )
@@ -157,6 +216,7 @@ def metric_measures(runs: Sequence[StoredRun]) -> list[Measure]:
             each.higher_is_better,
             partial(figure_of, each),
             each,
+            grain=partial(grains.label_of, each),
         )
         for name, each in zip(names, columns.values(), strict=True)
     ]
@@ -199,6 +259,8 @@ class Outcome:
     is_limit: bool = False  # an attack without any result may do more harm, or a run's end cut the figure
     is_ruined: bool = False  # whether one of its models diverged or was wrecked
     by_seed: BySeed = field(default_factory=dict)
+    grain: float = 0.0  # the least by which its runs can differ
+    has_wreck: bool = False  # also where the figure shows that, and it is not marked
 
     def text(self, measure: Measure) -> str:
         if self.estimate is None:
@@ -207,12 +269,6 @@ class Outcome:
 
     def interval(self, measure: Measure) -> str:
         return measure.interval(self.estimate) if self.estimate else ""
-
-    def beats(self, other: "Outcome", measure: Measure) -> bool:
-        difference = paired_difference(self.by_seed, other.by_seed)
-        return bool(
-            difference and difference.interval and min(map(measure.goodness, difference.interval)) > 0
-        )
 
     def note(self, with_seeds: bool) -> str:
         return ", ".join(
@@ -254,7 +310,9 @@ class Group:
         found = self.estimate(measure)
         ended = [run for run in self.runs if run.complete]
         without = sum(measure.of_run(run) is None for run in ended) if found else 0
-        wrecked = sum(run.is_wrecked for run in ended) if found and measure is BACKDOOR else 0
+        wrecks = sum(run.is_wrecked for run in ended) if found else 0
+        is_earlier = any(run.reported_by < Release.THIS for run in ended)
+        wrecked = wrecks * (measure is BACKDOOR if is_earlier else not measure.shows_ruin)
         counts = {
             "without a figure": without,
             "wrecked": wrecked,
@@ -264,7 +322,16 @@ class Group:
         is_ruined = bool(wrecked) or any(run.state == "diverged" for run in ended)
         is_whole = len(ended) - without == len(self.runs) and not any(it.attacks_never_struck for it in ended)
         caveat = ", ".join(filter(None, notes))
-        return Outcome(found, is_whole and not cut, caveat, "", bool(cut), is_ruined, self.by_seed(measure))
+        return Outcome(
+            found,
+            is_whole and not cut,
+            caveat,
+            is_limit=bool(cut),
+            is_ruined=is_ruined,
+            by_seed=self.by_seed(measure),
+            grain=max(map(measure.grain, ended), default=0.0),
+            has_wreck=bool(wrecks),
+        )
 
     @property
     def caveat(self) -> str:
@@ -316,6 +383,10 @@ class Grid:
     def _runs(self) -> list[StoredRun]:
         return [run for group in self.groups.values() for run in group.runs]
 
+    @property
+    def reported_by(self) -> Release:
+        return self._runs[0].reported_by
+
     @cached_property
     def chose_encoding(self) -> bool:
         """Whether "auto" did, which leaves a remark if it takes float32."""
@@ -340,8 +411,13 @@ class Grid:
             attacks = self._attacks(measure)
             for column in self.columns:
                 against = {row: outcomes.get((row, column)) for row in attacks}
-                runs = [run for row in attacks if against[row] for run in self.groups[row, column].runs]
-                outcomes[WORST_CASE, column] = _worst(against, Group(runs).caveat, measure)
+                caveat = "; ".join(
+                    f"{it.caveat} under {row}" for row, it in against.items() if it and it.caveat
+                )
+                if self.reported_by < Release.THIS:
+                    tried = (self.groups[row, column] for row in attacks if against[row])
+                    caveat = Group([run for group in tried for run in group.runs]).caveat
+                outcomes[WORST_CASE, column] = _worst(against, caveat, measure)
         return outcomes
 
     def has_worst_case(self, measure: Measure) -> bool:
@@ -390,18 +466,10 @@ def _worst(against: Mapping[str, Outcome | None], caveat: str, measure: Measure)
     is_ruined = any(found and found.is_ruined for found in against.values())
     worst = against[attack]
     assert worst
-    return Outcome(known[attack], whole, caveat, attack, is_limit, is_ruined, worst.by_seed)
-
-
-def best_cells(outcomes: Mapping[tuple[str, str], Outcome], measure: Measure) -> set[tuple[str, str]]:
-    """Those that beat every rival in their row. To ask that of all needs no correction for many tests."""
-    ranked = {cell: it for cell, it in outcomes.items() if it.estimate and it.whole and not it.is_ruined}
-    return {
-        cell
-        for cell, outcome in ranked.items()
-        if (rivals := [it for other, it in ranked.items() if other[0] == cell[0] and other != cell])
-        and all(outcome.beats(rival, measure) for rival in rivals)
-    }
+    has_wreck = any(found and found.has_wreck for found in against.values())
+    return Outcome(
+        known[attack], whole, caveat, attack, is_limit, is_ruined, worst.by_seed, worst.grain, has_wreck
+    )
 
 
 def make_grids(runs: Sequence[StoredRun], places: Sequence[Place], to_read: bool = False) -> list[Grid]:
@@ -412,7 +480,8 @@ def make_grids(runs: Sequence[StoredRun], places: Sequence[Place], to_read: bool
         for run in runs
         if not run.planned
     }
-    is_one_kind = len(scored_by) <= 1 and len({place.defense for place in places}) == 1
+    is_one_score = len(scored_by) <= 1 or runs[0].reported_by is Release.V0_7
+    is_one_kind = is_one_score and len({place.defense for place in places}) == 1
     side_by_side = to_read and len(variants) > 1 and is_one_kind
     grouped: dict[Variant, dict[tuple[str, str], Group]] = defaultdict(dict)
     for run, place in zip(runs, places, strict=True):

@@ -65,7 +65,12 @@ def _files(contents: Contents) -> Iterator[tuple[str, bytes]]:
 def _figures(contents: Contents) -> Iterator[Drawing]:
     for index in range(len(contents.detailed)):
         yield from contents.run_figures(index)
-    for index, grid in enumerate(contents.grids):
+    for index in range(len(contents.grids)):
         yield from contents.grid_figures(index)
+    yield from heat_maps(contents)
+
+
+def heat_maps(contents: Contents) -> Iterator[Drawing]:
+    for index, grid in enumerate(contents.grids):
         for measure in grid.measured():
             yield f"{contents.grid_prefix(index)}{measure.name}-map", draw_heat_map(grid, measure)

@@ -18,7 +18,7 @@ from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 from matplotlib.ticker import FuncFormatter, LogLocator, MaxNLocator, NullFormatter
 
-from turncoat.report.compare import BACKDOOR, Grid, Measure, Outcome
+from turncoat.report.compare import Grid, Measure, Outcome
 from turncoat.report.curves import Chart, Curve, Scale
 
 Format = Literal["svg", "pdf"]
@@ -27,6 +27,8 @@ COLOURS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#3
 DASHES = ("-", "--", ":", "-.")
 HEAT = "viridis"
 UNRANKED = ("#eceef1", "#111111")
+DARKEST_SOUND = 0.25  # of the scale
+NOISES, LEAST_POINTS, LEAST_PART = 4, 10.0, 0.2  # that it spans at least: spreads, of a share, of the best
 BAND_OPACITY = 0.18
 DARK_BELOW = 0.5  # the luminance under which text turns white
 LOG_ABOVE = 10  # the ratio of greatest to least value from which a log axis helps
@@ -103,15 +105,17 @@ def draw_panels(grid: Grid, name: str, title: str, scale: Scale) -> Figure | Non
     legend_rows = -(-len(grid.columns) // legend_columns)
     figure = Figure(figsize=(10.5, 0.6 + (2.2 if across > 2 else 3) * down + 0.3 * legend_rows))
     panels = figure.subplots(down, across, sharey=True, squeeze=False).ravel()
+    sizes = {cell: max(1.0, *map(abs, curve.low + curve.high)) for cell, curve in curves.items()}
+    tame = [curve for cell, curve in curves.items() if sizes[cell] <= WILD_ABOVE * min(sizes.values())]
+    far = WILD_ABOVE**2 * min(sizes.values())  # a browser refuses a coordinate beyond float32
     for axes, attack in zip(panels, attacks, strict=False):
         for index, column in enumerate(grid.columns):
-            if (attack, column) in curves:
-                _draw_curve(axes, curves[attack, column], index)
+            if curve := curves.get((attack, column)):
+                near = (np.clip(it, -far, far).tolist() for it in (curve.mean, curve.low, curve.high))
+                _draw_curve(axes, Curve(curve.step, *near), index)
         axes.set(title=wrapped(attack, 120 // across), xlabel="step")
     for axes in panels[len(attacks) :]:
         axes.remove()
-    sizes = {cell: max(1.0, *map(abs, curve.low + curve.high)) for cell, curve in curves.items()}
-    tame = [curve for cell, curve in curves.items() if sizes[cell] <= WILD_ABOVE * min(sizes.values())]
     _set_scale(panels[0], scale, tame)
     if wild := len(curves) - len(tame):
         title += f" ({wild} of the curves {'leaves' if wild == 1 else 'leave'} the chart)"
@@ -150,22 +154,30 @@ def heat_colours(
 ) -> dict[tuple[str, str], tuple[str, str]]:
     """Each cell's fill and ink. Bright is good, a diverged cell is darkest, and one that lacks a run is grey.
 
-    Half of the scale goes by value and half by rank, so one collapsed cell leaves the others apart.
-    Cells that read the same look the same.
+    The scale goes by value, and is wide enough that a gap within the noise hardly shows. Its dark end is kept
+    for ruin. Cells that read the same look the same.
     """
-    values = {
-        cell: -np.inf if found.is_ruined else measure.rank(found.estimate.mean)
+    ranked = {
+        cell: found.estimate
         for cell, found in outcomes.items()
-        if found.estimate and found.whole and not (found.is_ruined and measure is BACKDOOR)
+        if found.estimate and found.whole and (measure.shows_ruin or not found.is_ruined)
     }
-    ordered = sorted(set(values.values()))
+    values = {cell: measure.rank(found.mean) for cell, found in ranked.items()}
+    sound = [cell for cell, value in values.items() if np.isfinite(value) and not outcomes[cell].is_ruined]
+    noise = max((ranked[cell].spread or 0.0 for cell in sound), default=0.0) * (
+        100 if measure.is_share else 1
+    )
+    best = max((values[cell] for cell in sound), default=0.0)
+    least = max(NOISES * noise, LEAST_POINTS if measure.is_share else LEAST_PART * abs(best))
+    # A share's scale takes in a ruined model's too. Other measures have no bounds, and go by ratios.
+    gaps = {
+        cell: best - values[cell] if measure.is_share else np.log1p((best - values[cell]) / (least or 1))
+        for cell in (values if measure.is_share else sound)
+    }
+    span = max([least if measure.is_share else np.log(2), *gaps.values()])
     colours = dict.fromkeys(outcomes, UNRANKED)
-    for cell, value in values.items():
-        level = 0.5 if np.isfinite(value) else 0.0
-        if len(ordered) > 1 and level:
-            lowest, highest = min(filter(np.isfinite, ordered)), ordered[-1]
-            by_value = (value - lowest) / (highest - lowest) if highest > lowest else 1.0
-            level = (by_value + ordered.index(value) / (len(ordered) - 1)) / 2
+    for cell in values:
+        level = 1 - (1 - DARKEST_SOUND) * gaps[cell] / span if cell in sound else 0.0
         fill = matplotlib.colormaps[HEAT](level)
         luminance = np.dot(to_rgb(fill), (0.2126, 0.7152, 0.0722))
         colours[cell] = (to_hex(fill), "#ffffff" if luminance < DARK_BELOW else "#111111")

@@ -30,6 +30,7 @@ from turncoat.defenses.rules.on_inputs import OnInputs
 from turncoat.defenses.tables import plugin_files_of
 from turncoat.lab.attacks import ATTACKS
 from turncoat.protocol.statements import hash_of
+from turncoat.report.releases import Release
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, spec_to_dict
@@ -70,7 +71,9 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
             del other["compute.instructions"]
     precisions = [other.pop("exchange.precision") for other in others]
     adding = [
-        index for index, run in enumerate(runs) if adds_integers(run.spec) or _may_take_inputs(run.spec)
+        index
+        for index, run in enumerate(runs)
+        if adds_integers(run.spec) or (_may_take_inputs(run.spec) and run.reported_by > Release.V0_7)
     ]
     for index in adding if len({precisions[index] for index in adding}) > 1 else ():
         defenses[index]["exchange.precision"] = precisions[index]
@@ -112,8 +115,13 @@ def label_order(label: str) -> tuple[bool, list[str | float]]:
     return label not in (NO_ATTACK, "mean"), _natural(label)
 
 
+def settings_of(spec: Spec) -> Settings:
+    """For a page or a tracker. Those may lie where an attack can read, so they get no `audit.key`."""
+    return {key: value for key, value in flatten(spec_to_dict(spec)).items() if key != "audit.key"}
+
+
 def shared_settings(runs: Sequence[StoredRun]) -> Settings:
-    flat = [flatten(spec_to_dict(run.spec)) for run in runs]
+    flat = [settings_of(run.spec) for run in runs]
     varying = _varying(flat)
     return {key: value for key, value in flat[0].items() if key not in varying}
 

@@ -1,6 +1,8 @@
 """A grid as a LaTeX table. It needs the `booktabs` package, and no user's text in it is a command."""
 
-from turncoat.report.compare import WORST_CASE, Grid, Measure, Outcome, best_cells
+from turncoat.report.compare import WORST_CASE, Grid, Measure, Outcome
+from turncoat.report.ranking import best_cells
+from turncoat.report.releases import Release
 
 MISSING = "--"
 ESCAPES = str.maketrans(
@@ -23,11 +25,12 @@ ESCAPES = str.maketrans(
 def latex_table(grid: Grid, measure: Measure) -> bytes:
     """A row's best is bold. What a cell lacks or includes, and its interval, follow in small type."""
     outcomes, basis = grid.outcomes(measure), grid.shared_basis(measure)
-    best = best_cells(outcomes, measure)
+    is_tested = grid.reported_by > Release.V0_7
+    best = best_cells(grid, measure)
 
     def row(label: str) -> str:
         cells = [(label, column) for column in grid.columns]
-        texts = (_cell(outcomes.get(cell), measure, cell in best, not basis) for cell in cells)
+        texts = (_cell(outcomes.get(cell), measure, cell in best, not basis, is_tested) for cell in cells)
         return _line([_escaped(grid.label(label)), *texts])
 
     worst = [r"\midrule", row(WORST_CASE)] if grid.has_worst_case(measure) else []
@@ -45,12 +48,12 @@ def latex_table(grid: Grid, measure: Measure) -> bytes:
     return "".join(f"{line}\n" for line in lines).encode()
 
 
-def _cell(outcome: Outcome | None, measure: Measure, is_best: bool, with_seeds: bool) -> str:
+def _cell(outcome: Outcome | None, measure: Measure, is_best: bool, with_seeds: bool, is_tested: bool) -> str:
     if outcome is None:
         return MISSING
     text = _escaped(outcome.text(measure)) if outcome.estimate else MISSING
     note = outcome.note(with_seeds)
-    small = filter(None, [note and f"({note})", outcome.interval(measure)])
+    small = filter(None, [note and f"({note})", outcome.interval(measure) * is_tested])
     return " ".join(
         [rf"\textbf{{{text}}}" if is_best else text, *(rf"{{\scriptsize{_escaped(it)}}}" for it in small)]
     )

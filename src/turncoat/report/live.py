@@ -8,9 +8,8 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 
 from turncoat.report.curves import Trace, charts_for
-from turncoat.report.labels import flatten
+from turncoat.report.labels import settings_of
 from turncoat.report.runs import UNFINISHED, read_run
-from turncoat.spec import spec_to_dict
 
 MAX_POINTS = 1000
 
@@ -49,5 +48,5 @@ class LiveRun:
         ]
         charts = {name: chart.title for chart in charts_for(run.manifest.columns) for name in chart.lines}
         state = run.state if end >= len(times) else UNFINISHED
-        settings = flatten(spec_to_dict(run.spec))
+        settings = settings_of(run.spec)
         return Stretch(run.spec.name, times[0] if times else None, settings, charts, points, state)

@@ -3,6 +3,7 @@
 A file is Turncoat's only while it has the hash that the last export recorded. No other is ever destroyed.
 """
 
+import base64
 import itertools
 import logging
 import os
@@ -13,12 +14,14 @@ from pathlib import Path
 
 import msgspec
 
+from turncoat.results.files import REPORT_FILE
 from turncoat.spec.frozen.index import digest_of
 from turncoat.system.files import write_atomically
 
 log = logging.getLogger(__name__)
 
 RECORD_FILE = ".turncoat-export.json"  # the hashes by name
+SEARCH_FIGURES = ("breakdown", "worst")
 
 
 def move_in(draft: Path, names: Sequence[str], out: Path) -> None:
@@ -44,6 +47,17 @@ def recorded_in(out: Path) -> dict[str, str]:
         record = msgspec.json.decode((out / RECORD_FILE).read_bytes(), type=dict[str, str])
         return {name: record[name] for name in record if (out / name).resolve().is_relative_to(out.resolve())}
     return {}
+
+
+def search_figures(folder: Path) -> list[Path]:
+    """Those that the search's page shows. Any other file of such a name may be the researcher's."""
+    shown = []
+    for name in SEARCH_FIGURES:
+        with suppress(OSError):
+            svg = base64.b64encode((folder / f"{name}.svg").read_bytes())
+            if b'base64,%b"' % svg in (folder / REPORT_FILE).read_bytes():
+                shown += [folder / f"{name}.svg", folder / f"{name}.pdf"]
+    return shown
 
 
 def _move(source: Path, names: Sequence[str], target: Path) -> None:

@@ -8,7 +8,7 @@ import base64
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -26,7 +26,6 @@ from turncoat.report.compare import (
     Grid,
     Measure,
     baseline_of,
-    best_cells,
     headline_of,
     metric_measures,
     percent,
@@ -37,6 +36,8 @@ from turncoat.report.curves import drawn_columns
 from turncoat.report.exports import summary_files
 from turncoat.report.figures import heat_colours, save, style
 from turncoat.report.labels import shared_settings, variant_label
+from turncoat.report.ranking import best_cells
+from turncoat.report.releases import Release
 from turncoat.report.runs import StoredRun
 from turncoat.results.causes import cause_of
 from turncoat.results.events import read_events
@@ -101,14 +102,15 @@ def template(name: str) -> jinja2.Template:
     return environment.get_template(name)
 
 
-def render(contents: Contents) -> str:
+def render(contents: Contents, is_drawn: bool = True) -> str:
+    """Unless it `is_drawn`, its figures are empty."""
     with style():
         return template("report.html").render(
             title=_title(contents.runs),
             runs=list(zip(contents.runs, contents.places, strict=True)),
             doubts=[(run, doubt) for run in contents.runs for doubt in [*run.ending(), *run.doubts()]],
-            details=[_run_section(contents, index) for index in range(len(contents.detailed))],
-            grids=[_grid_section(contents, index) for index in range(len(contents.grids))],
+            details=[_run_section(contents, index, is_drawn) for index in range(len(contents.detailed))],
+            grids=[_grid_section(contents, index, is_drawn) for index in range(len(contents.grids))],
             settings=shared_settings(contents.runs),
             files={name: _data_url(data, "text/csv") for name, data in summary_files(contents).items()},
             max_drawn_grids=MAX_DRAWN_GRIDS,
@@ -125,7 +127,7 @@ def _title(runs: list[StoredRun]) -> str:
     return names.pop() if len(names) == 1 else f"{len(runs)} runs compared"
 
 
-def _run_section(contents: Contents, index: int) -> dict[str, Any]:
+def _run_section(contents: Contents, index: int, is_drawn: bool) -> dict[str, Any]:
     run = contents.runs[index]
     events = read_events(run.folder)
     metrics = [] if run.summary else read_metrics(run.folder)
@@ -134,7 +136,7 @@ def _run_section(contents: Contents, index: int) -> dict[str, Any]:
         "run": run,
         "tiles": dict(_tiles(run, run.summary) if run.summary else _tiles_so_far(run, metrics)),
         "convictions": _convictions(run, metrics),
-        "pictures": pictures_of(contents.run_figures(index)),
+        "pictures": pictures_of(contents.run_figures(index), is_drawn),
         "times": step_times(events),
         "stalls": read_stalls(run.folder),
         "events": faults[-MAX_LISTED_EVENTS:],
@@ -197,35 +199,49 @@ def _convictions(run: StoredRun, metrics: list[Metrics]) -> list[Caught]:
     return [*(summary.convicted or summary.void_convictions), *latest.values()]
 
 
-def _grid_section(contents: Contents, index: int) -> dict[str, Any]:
+def _grid_section(contents: Contents, index: int, is_drawn: bool) -> dict[str, Any]:
     grid = contents.grids[index]
     tables = [_heat_table(grid, measure, measure in (grid.headline, BACKDOOR)) for measure in grid.measured()]
     baseline = baseline_of(grid, contents.grids)
     if baseline and grid.differences(baseline, grid.headline):
         tables.insert(1, _difference_table(grid, baseline))
-    summaries = [run.summary for group in grid.groups.values() for run in group.runs if run.summary]
     return {
         "grid": grid,
         "tables": tables,
-        "notes": _grouped(note for summary in summaries for note in summary.notes),
-        "pictures": pictures_of(contents.grid_figures(index)),
+        "notes": _notes(grid),
+        "pictures": pictures_of(contents.grid_figures(index), is_drawn),
     }
 
 
-def _grouped(notes: Iterable[str]) -> list[str]:
-    """Notes that differ only in their numbers are told once."""
+def _notes(grid: Grid) -> list[str]:
+    """Those that differ only in their numbers are told once for each column, or for all if it is the same."""
     alike = defaultdict(list)
-    for note in notes:
-        alike[re.sub(r"[0-9]+", "", note)].append(note)
-    return [
-        f"{len(each)} run{'s' * (len(each) > 1)}{', of which one says' * (len(set(each)) > 1)}: {each[0]}"
-        for each in alike.values()
-    ]
+    for (_, column), group in grid.groups.items():
+        for note in (note for run in group.runs if run.summary for note in run.summary.notes):
+            alike[re.sub(r"[0-9]+", "", note)].append((column, note))
+    told = []
+    for pairs in alike.values():
+        columns, notes = zip(*pairs, strict=True)
+        is_of_all = set(columns) == set(grid.columns) and len(set(notes)) == 1
+        if is_of_all or len(grid.columns) == 1 or grid.reported_by < Release.THIS:
+            told.append(_counted(notes, ""))
+        else:
+            told += [
+                _counted([note for its, note in pairs if its == column], f" of {column}")
+                for column in grid.columns
+                if column in columns
+            ]
+    return told
+
+
+def _counted(notes: Sequence[str], whose: str) -> str:
+    runs = f"{len(notes)} run{'s' * (len(notes) > 1)}{whose}"
+    return f"{runs}{', of which one says' * (len(set(notes)) > 1)}: {notes[0]}"
 
 
 def _heat_table(grid: Grid, measure: Measure, prominent: bool) -> PageTable:
     outcomes, entries = grid.outcomes(measure), {}
-    best = best_cells(outcomes, measure)
+    best = best_cells(grid, measure)
     for cell, (fill, ink) in heat_colours(outcomes, measure).items():
         found = outcomes[cell]
         note = ", ".join(filter(None, (found.attack, found.note(with_seeds=True))))
@@ -244,10 +260,10 @@ def _difference_table(grid: Grid, baseline: Grid) -> PageTable:
     return PageTable(f"{what} against {against}, seed by seed", grid.rows, entries, prominent=True)
 
 
-def pictures_of(drawings: Iterable[Drawing]) -> list[Picture]:
+def pictures_of(drawings: Iterable[Drawing], is_drawn: bool = True) -> list[Picture]:
     pictures = []
     for name, figure in drawings:
-        svg = save(figure, "svg")
+        svg = save(figure, "svg") if is_drawn else b"<svg></svg>"
         inline = Markup(svg[svg.index(b"<svg") :].decode())
         pictures.append(Picture(name, inline, _data_url(svg, "image/svg+xml")))
     return pictures

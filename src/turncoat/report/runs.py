@@ -22,6 +22,7 @@ from turncoat.protocol.manifest import FILE_NAME, Manifest, read_manifest
 from turncoat.protocol.record import decode_record
 from turncoat.protocol.stalls import named
 from turncoat.report.curves import MAX_POINTS, Curve, Trace
+from turncoat.report.releases import Release
 from turncoat.report.standing_in import likely_manifest
 from turncoat.report.wrecks import is_wrecked
 from turncoat.results.causes import cause_of
@@ -60,6 +61,7 @@ class StoredRun:
     source: str  # what a reader is told of where it lies
     planned: Planned | None = None  # of one that has no folder yet, and a manifest only as a stand-in
     unmeasured: Sequence[Convicted] = ()  # in steps that a job has committed and its logs do not have yet
+    reported_by: Release = Release.THIS  # an earlier one only to check what that has written
 
     @property
     def spec(self) -> Spec:
@@ -111,13 +113,16 @@ class StoredRun:
     @property
     def attacks_never_struck(self) -> list[int]:
         """Up to 0.7.0 a summary tells only whether any did."""
+        if self.reported_by is Release.V0_7:
+            return []
         if self.summary and self.state == "finished" and not self.summary.strikes:
             return meant_to_strike(self.spec)
         return self.summary.attacks_never_struck if self.summary else []
 
     @property
     def is_partly_delivered(self) -> bool:
-        return bool(self.state == "finished" and self.steps_not_delivered and not self.attacks_never_struck)
+        is_told = self.state == "finished" and self.reported_by > Release.V0_7
+        return bool(is_told and self.steps_not_delivered and not self.attacks_never_struck)
 
     @cached_property
     def uncommitted(self) -> list[Convicted]:
@@ -174,7 +179,10 @@ class StoredRun:
         elif self.summary is None:
             yield "has not ended, so only its steps so far are known"
         elif self.summary.state != "finished":
-            yield f"{self.state} after {self.summary.steps:,} steps: {self.reason or 'no reason was given'}"
+            verb = "was " * (self.state in ("cancelled", "stopped") and self.reported_by > Release.V0_8)
+            reason = self.reason or "no reason was given"
+            how = reason.removeprefix("cancelled") if verb and self.state == "cancelled" else f": {reason}"
+            yield f"{verb}{self.state} after {self.summary.steps:,} steps{how}"
 
     def doubts(self) -> Iterator[str]:
         """What else a reader must know before trusting its figures."""
@@ -215,7 +223,7 @@ class StoredRun:
 
 
 def read_run(folder: Path) -> StoredRun:
-    if not _is_run(folder):
+    if not is_run(folder):
         raise SpecError(str(folder), f"is not a run's folder: it has no {BUNDLE}/{FILE_NAME}.")
     manifest, _ = read_manifest(folder / BUNDLE)
     summary = read_summary(folder) if (folder / SUMMARY_FILE).exists() else None
@@ -233,7 +241,7 @@ def find_runs(paths: Iterable[Path | str]) -> list[StoredRun]:
         for planned in read_planned(file):
             if (folder := file.parent / planned.folder).resolve() in found:
                 continue
-            if _is_run(folder) and planned.state != "failed":  # a refused cell's folder holds another run
+            if is_run(folder) and planned.state != "failed":  # a refused cell's folder holds another run
                 runs.append(read_run(folder))
             else:
                 lacking.append((planned, folder))
@@ -265,12 +273,12 @@ def _only(settings: dict[str, Any], *keys: str) -> dict[str, Any]:
     return {key: settings[key] for key in keys if key in settings}
 
 
-def _is_run(folder: Path) -> bool:
+def is_run(folder: Path) -> bool:
     return os.access(folder / BUNDLE / FILE_NAME, os.F_OK)
 
 
 def _sources_below(folder: Path, depth: int) -> Iterator[Path]:
-    if _is_run(folder):
+    if is_run(folder):
         yield folder
     elif depth and os.access(folder, os.R_OK | os.X_OK):
         for child in sorted(folder.iterdir()):

@@ -14,8 +14,8 @@ from turncoat.bundle.planned import PLANNED_FILE, Planned, read_planned
 from turncoat.process.clean_process import CannotReproduce
 from turncoat.protocol.manifest import FormatError
 from turncoat.report.runs import StoredRun, find_runs
-from turncoat.report.table_check import check_tables
-from turncoat.results.files import BUNDLE
+from turncoat.report.table_check import check_tables, check_tables_of_run
+from turncoat.results.files import BUNDLE, REPORT_FILE, SEARCH_FILE
 from turncoat.simulate.batch import MEMORY_SHARE
 from turncoat.simulate.sweep_folder import SPEC_FILE
 from turncoat.spec import SpecError, read_toml
@@ -47,13 +47,34 @@ def verify_sweep(
     if not problems:
         if lacking := len(planned) - len(begun):
             report(f"{lacking} of {len(planned)} cells have no run")
-        problems += check_tables(out, [out / each.folder for each in begun], report)
+        is_of_search = (out / SEARCH_FILE).exists() and is_search_page(out / REPORT_FILE)
+        problems += check_tables(out, [out / each.folder for each in begun], report, not is_of_search)
+        problems += [problem for run in runs for problem in check_tables_of_run(run.folder, lambda _: None)]
+    if unknown and not problems:
+        raise CannotReproduce(f"{len(unknown)} of {len(runs)} runs cannot be recomputed here. {unknown[0]}")
+    return _conclude(problems, report)
+
+
+def verify_reported_run(
+    folder: Path,
+    steps: Iterable[int] | None = None,
+    report: Callable[[str], None] = print,
+    cores: int | None = None,
+) -> bool:
+    """A single run, and then the page and the exports in its folder."""
+    is_sound = verify(folder, steps, lambda line: None if line == "verified" else report(line), cores)
+    return is_sound and _conclude(check_tables_of_run(folder, report), report)
+
+
+def is_search_page(page: Path) -> bool:
+    return page.is_file() and b'<p class="brand">Turncoat search</p>' in page.read_bytes()
+
+
+def _conclude(problems: Sequence[str], report: Callable[[str], None]) -> bool:
     for problem in problems[:MAX_PROBLEMS_SHOWN]:
         report(f"FAILED: {problem}")
     if len(problems) > MAX_PROBLEMS_SHOWN:
         report(f"FAILED: and {len(problems) - MAX_PROBLEMS_SHOWN} more")
-    if unknown and not problems:
-        raise CannotReproduce(f"{len(unknown)} of {len(runs)} runs cannot be recomputed here. {unknown[0]}")
     if not problems:
         report("verified")
     return not problems

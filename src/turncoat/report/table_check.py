@@ -1,112 +1,210 @@
-"""Whether the report and the exports in a sweep's folder say what its runs give.
+"""Whether the report and the exports in a folder say what its runs give.
 
-They are made again and compared by what they say, so that those of a release with fewer columns or measures
-still pass. Figures and TensorBoard's events are not compared, as they follow the libraries' versions.
+They are made again, by the rules of each release that could read those runs, and must be one release's in
+full. Curves and TensorBoard's events are not compared, as their bytes follow the libraries' versions.
 """
 
 import csv
 import io
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from functools import cached_property
-from html.parser import HTMLParser
+from itertools import zip_longest
 from pathlib import Path
 
 from turncoat.bundle.planned import PLANNED_FILE
-from turncoat.report.contents import gather
-from turncoat.report.exports import table_files
+from turncoat.process.clean_process import CannotReproduce
+from turncoat.protocol.manifest import planned_ends
+from turncoat.report.contents import arrange
+from turncoat.report.exports import heat_maps, table_files
+from turncoat.report.figures import save, style
 from turncoat.report.own_files import RECORD_FILE, recorded_in
 from turncoat.report.page import render
-from turncoat.results.files import REPORT_FILE, SEARCH_FILE
-from turncoat.simulate.sweep_folder import LIBRARIES_FILE
+from turncoat.report.page_check import page_difference, saved_files
+from turncoat.report.releases import Release, able_to_read
+from turncoat.report.runs import WITH_RESULT, StoredRun, find_runs, is_run, read_run
+from turncoat.results.files import BUNDLE, REPORT_FILE
 
-UNCOMPARED_COLUMNS = ("folder",)  # which says where the sweep lay
-TESTED_MARKS = re.compile(r" \{\\scriptsize\[.*?\]\}|\\textbf|[{}]")
-
-Table = list[list[str]]
+EXPORT_FOLDER = "export"
+TABLE_NAME = re.compile(r"(runs|table|worst|(run\d+-)?steps)\.csv|grid\d*-.+(\.tex|-map\.svg)")
+HEADS = {
+    "runs.csv": b"name,attack,defense,",
+    "table.csv": b"variant,attack,",
+    "worst.csv": b"variant,defense,",
+}
+SVG_TEXT = re.compile(r"<text\b[^>]*>([^<]*)")
+STATE_LINE = re.compile(r'<p><span class="state (\w+)">\w+</span>\s*(?:([\d,]+) of )?[\d,.e+]+ steps ·')
+COLUMNS_OF_0_8 = {"low", "high", "difference_low", "difference_high", "best", "limit"}
 
 
 def exports_in(out: Path) -> list[Path]:
-    return sorted(file.parent for depth in ("", "*/") for file in out.glob(depth + RECORD_FILE))
+    """Also one that has lost its hidden record, as after `cp export/* ...`."""
 
-
-def check_tables(out: Path, begun: Sequence[Path], report: Callable[[str], None]) -> Iterator[str]:
-    """Each may be of the sweep's own cells, as from `sweep`, or of the whole folder, as from `report`."""
-    is_tested = any(out.glob(LIBRARIES_FILE.format("*")))  # up to 0.7.0, tables had no intervals and tests
-    candidates = {"the sweep's cells": _Expected([*begun, out / PLANNED_FILE], is_tested)} if begun else {}
-    candidates["all runs in the folder"] = _Expected([out], is_tested)
-    places = [*filter(Path.is_file, [out / REPORT_FILE]), *exports_in(out)]
-    if (out / SEARCH_FILE).exists():
-        report(
-            f"{SEARCH_FILE} and {REPORT_FILE} are not checked: the same `search` writes them from the runs"
+    def is_export(place: Path) -> bool:
+        return (
+            (place / RECORD_FILE).exists()
+            or place == out / EXPORT_FOLDER
+            or any(
+                (place / name).is_file() and (place / name).read_bytes().startswith(head)
+                for name, head in HEADS.items()
+            )
         )
-        places = exports_in(out)
-    for place in places:
-        first: list[str] = []
-        for basis, expected in candidates.items():
-            if not (wrong := list(expected.differences(place))):
-                report(f"{place.relative_to(out)}: its tables follow from {basis}")
-                break
-            first = first or wrong
-        else:
-            advice = "If the sweep has changed since, write it again with `sweep --export` or `report`"
-            yield from (f"{problem}. {advice}" for problem in first)
-    if not places:
+
+    below = (
+        it for it in sorted(out.glob("*/")) if not (is_run(it) or it.name.startswith((".", "replaced-")))
+    )
+    return list(filter(is_export, [out, *below]))
+
+
+def tables_in(export: Path) -> list[str]:
+    names = sorted(file.name for file in export.iterdir() if TABLE_NAME.fullmatch(file.name))
+    return [name for name in names if (export / name).is_file()]
+
+
+def check_tables(
+    out: Path, begun: Sequence[Path], report: Callable[[str], None], with_page: bool = True
+) -> Iterator[str]:
+    """Each may be of the sweep's own cells, as from `sweep`, or of the whole folder, as from `report`."""
+    bases = {"the sweep's cells": find_runs([*begun, out / PLANNED_FILE])} if begun else {}
+    bases["all runs in the folder"] = find_runs([out])
+    places = [*filter(Path.is_file, [out / REPORT_FILE] * with_page), *exports_in(out)]
+    if with_page and not places:
         report("there is no report or export to check")
-    elif not is_tested and any(expected.met_untested for expected in candidates.values()):
-        report("some tables have no intervals, and their bold cells rest on no test: export them again")
+    advice = "If the sweep has changed since, write it again with `sweep --export` or `report`"
+    return _check(out, places, bases, report, advice)
+
+
+def check_tables_of_run(folder: Path, report: Callable[[str], None]) -> list[str]:
+    """A page that says itself that the run had not come as far claims nothing about its result."""
+    run, page, places = read_run(folder), folder / REPORT_FILE, exports_in(folder)
+    if page.is_file():
+        state = STATE_LINE.search(page.read_text("utf-8", "replace"))
+        if state and _has_gone_on(run, state[1], int((state[2] or "0").replace(",", ""))):
+            report(f"{REPORT_FILE} is from before the run went on, so no table is checked")
+            return []
+        places.insert(0, page)
+    advice = "If the run has gone on since, write it again with `report`"
+    try:
+        return list(_check(folder, places, {"the run": [run]}, report, advice))
+    except CannotReproduce as error:  # which says nothing against the run
+        report(str(error))
+        return []
+
+
+def _has_gone_on(run: StoredRun, state: str, steps: int) -> bool:
+    if run.summary is None:
+        return state not in WITH_RESULT or steps < run.spec.steps
+    if state == "finished":
+        return steps < run.spec.steps and steps in planned_ends(run.folder / BUNDLE)
+    return (
+        state != "diverged"
+        and (steps, state) != (run.summary.steps, run.state)
+        and steps <= run.summary.steps
+    )
+
+
+def _check(
+    out: Path,
+    places: Sequence[Path],
+    bases: dict[str, list[StoredRun]],
+    report: Callable[[str], None],
+    advice: str,
+) -> Iterator[str]:
+    candidates = [
+        _Expected(basis, runs, release)
+        for basis, runs in bases.items()
+        for release in able_to_read(run.manifest.edition for run in runs if not run.planned)
+    ]
+    unknown = []
+    for place in places:
+        wrongs = []
+        for expected in candidates:
+            if not (wrong := list(expected.differences(place))):
+                report(f"{place.relative_to(out)}: its tables follow from {expected.words}")
+                break
+            wrongs.append(wrong)
+        else:
+            if all(each.is_older for each in candidates):
+                unknown.append(str(place))
+            else:
+                yield from (f"{problem}. {advice}" for problem in min(wrongs, key=len))
+    if unknown:
+        raise CannotReproduce(
+            f"No table of {' and '.join(unknown)} is checked: it may be of a release before 0.7.0, "
+            "whose rules are not known here. Write it again with `report`."
+        )
 
 
 class _Expected:
-    def __init__(self, sources: Iterable[Path], is_tested: bool) -> None:
-        self._sources, self._is_tested = sources, is_tested
-        self.met_untested = False
+    def __init__(self, basis: str, runs: Sequence[StoredRun], release: Release) -> None:
+        self._contents = arrange([replace(run, reported_by=release) for run in runs])
+        self._release = release
+        self._later = COLUMNS_OF_0_8 if release is Release.V0_7 else set()
+        self.is_older = all(run.manifest.edition < Release.V0_7 for run in runs)
+        rules = f", by the rules of {release.words}. `report` writes them by today's"
+        self.words = basis + rules * (release < Release.THIS)
 
     @cached_property
     def _files(self) -> dict[str, bytes]:
-        return dict(table_files(gather(self._sources)))
+        return dict(table_files(self._contents))
+
+    @cached_property
+    def _maps(self) -> dict[str, bytes]:
+        with style():
+            return {f"{name}.svg": save(figure, "svg") for name, figure in heat_maps(self._contents)}
 
     def differences(self, place: Path) -> Iterator[str]:
-        if place.is_file():
-            yield from self._in_page(place)
-            return
-        there = {file.name for suffix in ("csv", "tex") for file in place.glob(f"*.{suffix}")}
-        for name in sorted(there & (self._files.keys() | recorded_in(place).keys())):
-            stored, made = (
-                data.decode(errors="replace")
-                for data in ((place / name).read_bytes(), self._files.get(name, b""))
-            )
-            if where := (_csv_difference if name.endswith(".csv") else self._tex_difference)(stored, made):
-                yield f"{place / name} does not follow from the runs: {where}"
+        found = self._in_page(place) if place.is_file() else self._in_export(place)
+        return (f"{file} does not follow from the runs: {where}" for file, where in found if where)
 
-    def _in_page(self, page: Path) -> Iterator[str]:
-        stored, made = page.read_text("utf-8", "replace"), render(gather(self._sources))
-        ours, theirs = (_HeatTables(text, self._is_tested).tables for text in (made, stored))
-        if ours and not theirs:
-            yield f"{page} has no table"
-        for table in theirs:
-            if table not in ours:
-                yield f'{page} does not follow from the runs: its table "{table[0][0]}" differs'
+    def _in_page(self, page: Path) -> Iterator[tuple[Path, str]]:
+        stored = page.read_text("utf-8", "replace")
+        made = render(self._contents, is_drawn=False).encode(errors="replace").decode()
+        yield page, page_difference(stored, made, self._release)
+        ours = saved_files(made)
+        for name, data in saved_files(stored).items():
+            where = self._difference(name, data, ours.get(name, b""))
+            yield page, where and f"in the {name} that it holds, {where}"
 
-    def _tex_difference(self, stored: str, made: str) -> str:
-        ours, theirs = made.splitlines(), stored.splitlines()
-        if ours != theirs and not self._is_tested and r"\scriptsize[" not in stored:
-            ours, theirs = ([TESTED_MARKS.sub("", line) for line in lines] for lines in (ours, theirs))
-            self.met_untested = True
-        return _first_difference(theirs, ours)
+    def _in_export(self, export: Path) -> Iterator[tuple[Path, str]]:
+        recorded, names = recorded_in(export), tables_in(export)
+        for name in names:
+            made = (self._maps if name.endswith(".svg") else self._files).get(name)
+            if made is not None or name in recorded or not recorded:
+                yield export / name, self._difference(name, (export / name).read_bytes(), made or b"")
+
+    def _difference(self, name: str, stored: bytes, made: bytes) -> str:
+        theirs, ours = (data.decode("utf-8-sig", "replace") for data in (stored, made))
+        if name.endswith(".svg"):
+            is_same = SVG_TEXT.findall(theirs) == SVG_TEXT.findall(ours)
+            return "" if is_same else "its texts differ"
+        if name.endswith(".tex"):
+            return _first_difference(theirs.splitlines(), ours.splitlines())
+        try:
+            stored_rows, made_rows = ([*csv.reader(io.StringIO(text, newline=""))] for text in (theirs, ours))
+        except csv.Error as error:
+            return str(error)
+        head = stored_rows[0] if stored_rows else []
+        columns = made_rows[0] if made_rows else []
+        empty = {name for name, *fields in zip(*made_rows, strict=True) if not any(fields)}
+        later = self._later | empty if self._release < Release.THIS else ()  # which its runs do not fill
+        kept = [column for column in columns if column in head or column not in later]
+        if odd := sorted({*kept} ^ {*head}):
+            return f'{"they give no" if odd[0] in head else "it lacks the"} column "{odd[0]}"'
+        return _first_difference(_fields(stored_rows, head), _fields(made_rows, kept))
 
 
-def _csv_difference(stored: str, made: str) -> str:
-    theirs, ours = (csv.DictReader(io.StringIO(text, newline="")) for text in (stored, made))
-    columns = [name for name in theirs.fieldnames or () if name not in UNCOMPARED_COLUMNS]
-    if unknown := [name for name in columns if name not in (ours.fieldnames or ())]:
-        return f'they give no column "{unknown[0]}"'
-    rows = list(theirs)
-    measures = {row.get("measure") for row in rows}
-    expected = [row for row in ours if row.get("measure") in measures or not rows]
-    return _first_difference(
-        *([columns, *([row[name] for name in columns] for row in each)] for each in (rows, expected))
-    )
+def _fields(rows: list[list[str]], columns: list[str]) -> list[list[str]]:
+    """Those in these columns, and any beyond the last. Where a run lay says nothing, since it may move."""
+    return [
+        [
+            field if column != "folder" or row is rows[0] else ""
+            for column, field in zip_longest(rows[0], row, fillvalue="")
+            if column in columns or not column
+        ]
+        for row in rows
+    ]
 
 
 def _first_difference(stored: Sequence[object], made: Sequence[object]) -> str:
@@ -114,31 +212,3 @@ def _first_difference(stored: Sequence[object], made: Sequence[object]) -> str:
         if theirs != ours:
             return f"line {number} differs"
     return "" if len(stored) == len(made) else f"it has {len(stored)} lines, and they give {len(made)}"
-
-
-class _HeatTables(HTMLParser):
-    """The texts of a report's tables of attacks against defenses, each with its caption as the first row."""
-
-    def __init__(self, page: str, with_tests: bool) -> None:
-        super().__init__()
-        self.tables: list[Table] = []
-        self._skipped = () if with_tests else ("interval", "best")
-        self._is_inside = self._is_skipping = False
-        self.feed(page)
-
-    def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
-        self._is_skipping = dict(attrs).get("class") in self._skipped
-        if tag == "table" and dict(attrs).get("class") == "heat":
-            self._is_inside = True
-            self.tables.append([[""]])
-        elif self._is_inside and tag == "tr":
-            self.tables[-1].append([""])
-        elif self._is_inside and tag in ("td", "th"):
-            self.tables[-1][-1].append("")
-
-    def handle_endtag(self, tag: str) -> None:
-        self._is_inside &= tag != "table"
-
-    def handle_data(self, data: str) -> None:
-        if self._is_inside and not self._is_skipping:
-            self.tables[-1][-1][-1] += data.strip()

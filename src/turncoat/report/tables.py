@@ -7,9 +7,10 @@ from typing import Any
 
 import msgspec
 
-from turncoat.report.compare import LOSS, WORST_CASE, Grid, baseline_of, best_cells, metric_measures
+from turncoat.report.compare import LOSS, WORST_CASE, Grid, baseline_of, metric_measures
 from turncoat.report.estimates import Estimate
 from turncoat.report.labels import Place
+from turncoat.report.ranking import best_cells
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import Metrics, Summary
 from turncoat.spec.schema import Column
@@ -53,7 +54,7 @@ def grid_rows(grids: Sequence[Grid]) -> Iterator[Row]:
         baseline = baseline_of(grid, grids)
         for measure in grid.measures:
             differences = grid.differences(baseline, measure) if baseline else {}
-            best = best_cells(grid.outcomes(measure), measure)
+            best, outcomes = best_cells(grid, measure), grid.outcomes(measure)
             for cell, group in sorted(grid.groups.items()):
                 found, difference = group.estimate(measure), differences.get(cell)
                 if found or measure is grid.headline:
@@ -66,11 +67,11 @@ def grid_rows(grids: Sequence[Grid]) -> Iterator[Row]:
                         "baseline": baseline.title if baseline and difference else None,
                         "difference": difference.mean if difference else None,
                         "difference_spread": difference.spread if difference else None,
-                        "caveat": group.outcome(measure).caveat,
+                        "caveat": outcomes[cell].caveat,
                         **_interval_columns(found),
                         **_interval_columns(difference, "difference_"),
                         "best": cell in best,
-                        "limit": group.outcome(measure).limit(measure),
+                        "limit": outcomes[cell].limit(measure),
                     }
 
 
@@ -78,7 +79,7 @@ def worst_rows(grids: Sequence[Grid]) -> Iterator[Row]:
     for grid in grids:
         for measure in filter(grid.has_worst_case, grid.measured()):
             outcomes = grid.outcomes(measure)
-            best = best_cells(outcomes, measure)
+            best = best_cells(grid, measure)
             for column in grid.columns:
                 worst = outcomes[WORST_CASE, column]
                 labels = {"variant": grid.title, "defense": column, "measure": measure.name}

@@ -278,7 +278,14 @@ def _named(spec: Spec, choice: Choice, mark: str = "") -> Spec:
 
 
 def label_of(choice: Choice) -> str:
-    return ", ".join(f"{key}={_text(value)}" for key, value in choice.items())
+    return ", ".join(f"{key}={_text(_unkeyed(key, value))}" for key, value in choice.items())
+
+
+def _unkeyed(key: str, value: Any) -> Any:
+    """A cell's name goes into results and to trackers, where an attack may read it."""
+    if key == "audit" and isinstance(value, Mapping):
+        return {name: _unkeyed(f"audit.{name.lower()}", item) for name, item in value.items()}
+    return f"#{blake3(str(value).encode()).hexdigest(4)}" if key == "audit.key" else value
 
 
 def _text(value: Any) -> str:

@@ -17,13 +17,12 @@ from aiohttp.typedefs import Handler
 from turncoat.ledger.client import Ledger
 from turncoat.queue.errors import NoToken
 from turncoat.queue.job import Job, JobView
-from turncoat.report.labels import flatten
+from turncoat.report.labels import settings_of
 from turncoat.server.dashboard.reports import Reports, Source
 from turncoat.server.dashboard.views import Watch
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.planned import is_known, jobs_of, planned_runs
 from turncoat.server.http.run_folders import run_folder
-from turncoat.spec import spec_to_dict
 
 MAX_WATCHED_RUNS = 32
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
@@ -103,7 +102,7 @@ async def _view(request: web.Request) -> web.Response:
 async def _settings(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     [planned] = await planned_runs(context, [await context.view(context.job(request.match_info["id"]))])
-    return web.json_response(flatten(spec_to_dict(planned.spec)) if is_known(planned) else {})
+    return web.json_response(settings_of(planned.spec) if is_known(planned) else {})
 
 
 async def _proof(request: web.Request) -> web.Response:
