@@ -175,6 +175,10 @@ def _may_plant(spec: Spec) -> bool:
     return any(table.file or table.name in ("backdoor", "dba", "neurotoxin") for table in spec.attack)
 
 
+def names_no_images(spec: Spec) -> bool:
+    return str(spec.data.settings.get("kind")).lower() in ("series", "vectors")
+
+
 def _has_only_local_rate(spec: Spec) -> bool:
     table = spec.optimizer
     return bool(spec.worker.local_rate) and table.name == "sgd" and not (table.file or table.rate)
@@ -553,6 +557,20 @@ FLAWS = (
     Flaw("ids_as_written", "data", _has_own_data, ""),
     Flaw("loose_lifespan", "attack", _may_plant, ""),  # these two change only the measures
     Flaw("all_strikes_met", "attack", lambda spec: bool(spec.attack), ""),
+    Flaw(
+        "square_triggers",
+        "attack",
+        lambda spec: _may_plant(spec) and names_no_images(spec),
+        "a backdoor's trigger takes any examples of several axes for images",
+    ),
+    Flaw("unreported_drops", "defense", _has_own_defense, ""),  # this changes only the measures
+    Flaw("promised_bounds", "attack", lambda spec: bool(spec.attack), ""),  # and this only a note
+    Flaw(  # the stored spec shows its `every`
+        "padded_delays",
+        "attack",
+        lambda spec: spec.workers > SHARED_SLICES and any(table.name == "delayed" for table in spec.attack),
+        "",
+    ),
 )
 EDITION = len(FLAWS)
 EDITION_0_6, EDITION_0_7, EDITION_0_8 = 36, 69, 82
