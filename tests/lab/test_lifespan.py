@@ -36,19 +36,20 @@ class attack(CraftedAttack):
     [
         (10, "01861", (20, False)),
         (10, "09119", (0, False)),
-        (10, "00089", (20, True)),
-        (10, "000000099", (0, False)),  # long after any momentum
-        (1, "0" * 20 + "1437748", (2, False)),
+        (10, "00989", (30, True)),
+        (10, "00189", (0, False)),
+        (1, "0" * 20 + "77748", (3, False)),
         (100, "81", (80, False)),
     ],
 )
-def test_it_counts_the_living_steps_also_of_a_strike_that_arrives_late(tmp_path, every, rates, found):
+def test_it_counts_the_living_steps_after_the_last_strike(tmp_path, every, rates, found):
     spec = small_spec(tmp_path, steps=200, attack=[{"name": "backdoor", "count": 1, "to_step": 20}])
     steps = [
         SimpleNamespace(step=every * at, backdoor_rate=int(rate) / 10, attacks_struck=[0])
         for at, rate in enumerate(rates, 1)
     ]
-    assert lifespan_of(spec, [0], steps) == found
+    lifespan = lifespan_of(spec, [0], steps)
+    assert lifespan[:2] == found and bool(lifespan.notes) == (found[0] == 0)
 
 
 def test_it_begins_when_the_last_table_that_planted_the_scored_backdoor_has_ended(tmp_path):

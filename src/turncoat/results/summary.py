@@ -133,7 +133,7 @@ def summarize(
     `as_before` counts the time between resumes towards a conviction, as releases up to 0.4.0 did.
     """
     spec = manifest.spec
-    lifespan, outlasts = lifespan_of(spec, manifest.planters, metrics)
+    lifespan = lifespan_of(spec, manifest.planters, metrics)
     last = metrics[-1] if metrics and len(metrics) == len(lines) else Evaluation()
     times = np.array([step.step_s for step in metrics if step.step_s is not None])
     first_strikes = {worker: step for step in reversed(metrics) for worker in step.struck}
@@ -205,13 +205,14 @@ def summarize(
                 else _share_notes(len(attackers) / spec.workers, worst, metrics)
             ),
             *_misseen_notes(misseen),
+            *lifespan.notes,
         ],
         attacker_share=_share(total("attackers_admitted"), total("inputs")),
         worst_attacker_share=_attacker_share(worst) if worst else None,
         steps_misseen=misseen,
         attacks_never_struck=idle,
-        backdoor_lifespan=lifespan,
-        backdoor_outlasts_run=outlasts,
+        backdoor_lifespan=lifespan.steps,
+        backdoor_outlasts_run=lifespan.outlasts_run,
         detection_tpr=mean("detection_tpr"),
         detection_fpr=mean("detection_fpr"),
         detection_auc=mean("detection_auc"),
@@ -281,9 +282,15 @@ def _breakdown_notes(
     if not over:
         return []
     return [
-        f"The defense has a bound for up to {tolerated} attackers among {spec.drawn} inputs, and {over} of "
+        f"{_limit_of(spec, tolerated)} among {spec.drawn} inputs, and {over} of "
         f"{len(metrics)} steps had more{' than their admitted inputs allow' if among else ''}."
     ]
+
+
+def _limit_of(spec: Spec, tolerated: int) -> str:
+    """Many a defense has no bound."""
+    claim = "has a bound" if "promised_bounds" in spec.flaws else f"{spec.defense.name} is meant"
+    return f"The defense {claim} for up to {tolerated} attackers"
 
 
 def _draw_notes(spec: Spec, metrics: Sequence[Metrics]) -> list[str]:
@@ -389,7 +396,7 @@ def _notes(spec: Spec, attackers: int, tolerated: int, steps: int, measured: int
             "so liars cause no stall and the result measures the defense alone."
         )
     if attackers > tolerated and not spec.is_partial:
-        notes.append(f"The defense has a bound for up to {tolerated} attackers, and the run has {attackers}.")
+        notes.append(f"{_limit_of(spec, tolerated)}, and the run has {attackers}.")
     if measured < steps:
         notes.append(
             f"Only the first {measured} of {steps} steps were measured. Resume the run for the rest."
