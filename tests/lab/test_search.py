@@ -52,6 +52,26 @@ def test_the_search_moves_in_the_most_harmful_family_and_past_settings_without_a
     assert len(tried(families, 40, lambda it: None)) < 40
 
 
+def test_spare_runs_go_to_the_widest_gaps_and_close_in_on_what_they_find():
+    def tries_near(peak):
+        found = tried(
+            [Family({}, {"z": Range(0, 1)})], 24, lambda it: (it["z"] + (abs(it["z"] - peak) < 0.025),)
+        )
+        return sum(abs(it["z"] - peak) < 0.025 for it in found)
+
+    tries = [tries_near((gap + 0.5) / 13) for gap in range(12)]  # the grid of 14 meets none of these
+    assert sum(map(bool, tries)) >= 7 and max(tries) > 2
+
+
+def test_a_point_between_sound_ends_that_the_spec_refuses_is_passed_over(tmp_path):
+    _, tables = tables_of(tmp_path, attack=[{"name": "alie", "count": 2}])
+    worst = {"attack.0.from_step": [1, 6], "attack.0.to_step": [1, 6]}
+    [question] = questions_of(tables | {"search": {"worst": worst, "runs": 5}}, tmp_path)
+    [finding] = search([question], tmp_path / "out", cores=2)
+    assert len(finding.trials) == 5 and finding.is_whole
+    assert Range(0.07, 7).is_geometric
+
+
 @pytest.mark.parametrize("most", [1, 2, 7, 39])
 def test_bisection_finds_every_threshold_also_beside_a_failed_run(most):
     for least in range(1, most + 2):

@@ -93,7 +93,10 @@ class _Search:
         question, control = self._question, [CONTROL] * bool(self._asked.breakdown)
         if question.families:
             plan = toward_worst(
-                question.families, self._asked.runs, lambda it: self._trial(it).harm(self.measure)
+                question.families,
+                self._asked.runs,
+                lambda it: self._trial(it).harm(self.measure),
+                question.accepts,
             )
             for round_ in plan:
                 self._trials += round_

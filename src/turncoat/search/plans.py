@@ -8,6 +8,8 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Literal, NamedTuple
 
+import numpy as np
+
 Settings = dict[str, Any]  # by dotted key
 Point = tuple[float, ...]  # each from 0 to 1, for the ranges of a family
 Harm = tuple[float, ...]  # the greater is the more harmful
@@ -15,7 +17,9 @@ Verdict = Literal["holds", "breaks", "stalls", "unknown"]
 
 GRID_PART = 0.6  # of the runs, which cover the ranges. The others close in on the worst
 BY_RATIOS = 100  # a range whose ends differ by this factor is divided geometrically
-LEAST_STRIDE = 1e-4
+MAX_HALVINGS = 3  # of the grid's stride
+CANDIDATES = 8  # for each run, among which the widest gap is sought
+MAX_PROBES = 2  # of gaps for each run, since one may be refused or round to a known setting
 BASES = (2, 3, 5, 7, 11, 13, 17)
 GRID_COUNTS = 4
 MAX_UNKNOWN = 3  # counts without a result, after which a bisection gives up
@@ -54,16 +58,22 @@ class Family(NamedTuple):
 
 
 def toward_worst(
-    families: Sequence[Family], runs: int, harm_of: Callable[[Settings], Harm | None]
+    families: Sequence[Family],
+    runs: int,
+    harm_of: Callable[[Settings], Harm | None],
+    accepts: Callable[[Settings], bool] = lambda settings: True,
 ) -> Iterator[list[Settings]]:
-    """Points spread over all ranges, and then a compass search from the most harmful."""
+    """Points spread over all ranges, and a compass search from the most harmful.
+
+    Once that has closed in, the runs that are left go to the widest gaps, where a narrow peak may hide.
+    """
     tried: list[tuple[Family, Point]] = []
     known: list[Settings] = []
 
     def fresh(family: Family, points: Sequence[Point]) -> list[Settings]:
         before = len(known)
         for point in points:
-            if (settings := family.at(point)) not in known and len(known) < runs:
+            if (settings := family.at(point)) not in known and len(known) < runs and accepts(settings):
                 known.append(settings)
                 tried.append((family, point))
         return known[before:]
@@ -73,18 +83,36 @@ def toward_worst(
     count = min(each, max(3, int(GRID_PART * each)))
     yield [settings for family in families for settings in fresh(family, _spread(count, len(family.ranges)))]
 
-    halvings = 1
-    while len(known) < runs:
+    halvings, peak, probes = 1, None, set[tuple[int, Point]]()
+    while len(known) < runs and len(probes) < MAX_PROBES * runs:
         harms = [(harm, *it) for it in tried if it[0].ranges and (harm := harm_of(it[0].at(it[1])))]
         if not harms:
             return
         _, family, point = max(harms, key=lambda found: found[0])
-        if (stride := (count - 1) ** (-1 / len(point)) / 2**halvings) < LEAST_STRIDE:
-            return
-        if round_ := fresh(family, _around(point, stride)):
+        if halvings > MAX_HALVINGS and peak != (family, point) and (families.index(family), point) in probes:
+            halvings, peak = 2, (family, point)
+        if halvings <= MAX_HALVINGS:
+            round_ = fresh(family, _around(point, (count - 1) ** (-1 / len(point)) / 2**halvings))
+            halvings += not round_ or len(point) == 1
+        else:
+            at, point = _farthest(families, {*probes, *((families.index(it), at) for it, at in tried)}, runs)
+            probes.add((at, point))
+            round_ = fresh(families[at], [point])
+        if round_:
             yield round_
-        if not round_ or len(point) == 1:
-            halvings += 1
+
+
+def _farthest(families: Sequence[Family], seen: set[tuple[int, Point]], runs: int) -> tuple[int, Point]:
+    """A family's number, and its point that lies farthest from those seen."""
+    best = []
+    for at, family in enumerate(families):
+        if family.ranges:
+            points = _spread(CANDIDATES * runs + 1, len(family.ranges))
+            gaps = np.full(len(points), np.inf)
+            for offsets in (np.array(points) - point for of, point in seen if of == at):
+                gaps = np.minimum(gaps, abs(offsets).max(axis=1))
+            best.append((float(gaps.max()), at, points[gaps.argmax()]))
+    return max(best, key=lambda found: found[0])[1:]
 
 
 def _spread(count: int, axes: int) -> list[Point]:

@@ -110,7 +110,7 @@ class Question:
             raise SpecError("search.most", f"leaves room for no attacker among {workers} workers{beside}.")
         while low < high:
             middle = (low + high + 1) // 2
-            is_accepted = self._accepts(self.with_attackers(settings, middle))
+            is_accepted = self.accepts(self.with_attackers(settings, middle))
             low, high = (middle, high) if is_accepted else (low, middle - 1)
         return range(max(1, others), low + 1)
 
@@ -127,12 +127,12 @@ class Question:
             self.check(settings)
 
         def is_whole(key: str, low: float, high: float) -> bool:
-            return low % 1 == high % 1 == 0 and not self._accepts(lowest | {key: low + 0.5})
+            return low % 1 == high % 1 == 0 and not self.accepts(lowest | {key: low + 0.5})
 
         ranges = {key: Range(low, high, is_whole(key, low, high)) for key, (low, high) in ends.items()}
         return Family(fixed, ranges)
 
-    def _accepts(self, settings: Settings) -> bool:
+    def accepts(self, settings: Settings) -> bool:
         try:
             self.check(settings)
         except SpecError:
