@@ -4,6 +4,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from numpy.testing import assert_allclose
 
 from tests.attacks.scene import SIZE, WORKERS, Scene, make_spec
@@ -15,7 +16,7 @@ from turncoat.launch.local import run
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.entries import Entry
 from turncoat.simulate.command import simulate
-from turncoat.spec import SpecError
+from turncoat.spec import SpecError, spec_from_dict
 from turncoat.spec.memory import unpack_state
 from turncoat.verify.command import verify
 from turncoat.worker.hooks import Before
@@ -74,3 +75,14 @@ def test_it_survives_a_crash_of_all_machines_and_no_note_holds_an_input(tmp_path
     assert max(len(FolderHistory(out).lab(step)) for step in range(1, 13)) < 1000
     assert verify(out, [8, 12], cores=2)
     assert open_bundle(spec, Path(), out / "bundle").conventions["attack.0"].endswith("of 4 steps ago")
+
+
+def test_among_many_workers_every_defense_meets_the_same_delay(tmp_path):
+    def every(defense, flaws=()):
+        attack = [{"name": "delayed", "count": 1, "delay": 100}]
+        spec = spec_from_dict(
+            {"workers": 4096, "steps": 1, "defense": {"name": defense}, "attack": attack}, tmp_path
+        )
+        return with_delays_that_fit(spec, 1348, replace(spec, flaws=list(flaws))).attack[0].settings["every"]
+
+    assert every("mean") == every("median") < every("median", ["padded_delays"])

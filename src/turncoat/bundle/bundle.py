@@ -203,7 +203,7 @@ def open_bundle(
         spec = replace(spec, optimizer=replace(spec.optimizer, settings=settings))
     spec = with_storage_of(spec, manifest.spec.storage)
     if with_delays_that_fit(manifest.spec, manifest.size) == manifest.spec:
-        spec = with_delays_that_fit(spec, manifest.size)
+        spec = with_delays_that_fit(spec, manifest.size, manifest.spec)
     advice = "To resume it, give the same spec. For a new experiment, name another folder."
     for field, stored, given in differences(manifest.spec, folder, _bundled(spec)):
         if field in {f"{where}.name" for where in plugin_files(spec).keys() & plugin_files(manifest.spec)}:

@@ -7,16 +7,20 @@ from msgspec.structs import replace
 from turncoat.lab.attacks import make_attack
 from turncoat.lab.attacks.copies import Delayed
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.layout import Layout, slices_for
+from turncoat.spec.layout import Layout, most_shared, slices_for
 from turncoat.spec.memory import MAX_MEMORY_BYTES
 
 USUAL_BYTES = 8 << 20
 FEWEST_MEANS = 4  # which take as much as the aggregate beside them
 
 
-def with_delays_that_fit(spec: Spec, size: int) -> Spec:
-    """Give each `delayed` without an `every` the least that keeps its means small, for `size` parameters."""
-    means, tables = max(FEWEST_MEANS, USUAL_BYTES // _mean_bytes(spec, size)), list(spec.attack)
+def with_delays_that_fit(spec: Spec, size: int, stored: Spec | None = None) -> Spec:
+    """Give each `delayed` without an `every` the least that keeps its means small, for `size` parameters.
+
+    That is the same under every defense, unless the run, which may be a `stored` one, has the flaw.
+    """
+    slices = slices_for(spec) if "padded_delays" in (run := stored or spec).flaws else most_shared(run)
+    means, tables = max(FEWEST_MEANS, USUAL_BYTES // _mean_bytes(slices, size)), list(spec.attack)
     for index, attack in _delayed(spec):
         if attack.every is None:
             every = -(-(attack.delay - 1) // (means - 1))
@@ -27,7 +31,7 @@ def with_delays_that_fit(spec: Spec, size: int) -> Spec:
 def remembered_bytes(spec: Spec, size: int) -> int:
     """What a new run's `delayed` tables add to each of its states and logged aggregates."""
     means = sum(attack.kept_means() for _, attack in _delayed(with_delays_that_fit(spec, size)))
-    return means * _mean_bytes(spec, size)
+    return means * _mean_bytes(slices_for(spec), size)
 
 
 def check_delays(spec: Spec, size: int) -> None:
@@ -47,8 +51,8 @@ def check_exact_delays(spec: Spec, size: int) -> None:
             raise SpecError(f"attack.{index}.every", "must now be 1 for the exact delay on this model.")
 
 
-def _mean_bytes(spec: Spec, size: int) -> int:
-    return Layout(slices_for(spec), size, "int8").input_bytes
+def _mean_bytes(slices: int, size: int) -> int:
+    return Layout(slices, size, "int8").input_bytes
 
 
 def _delayed(spec: Spec) -> Iterator[tuple[int, Delayed]]:
