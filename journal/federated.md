@@ -8,7 +8,7 @@ A Flower client ran only by loading its own data, and `label_flip` then did noth
 | What divides (start − end) under epochs? | `local_rate` × epochs, the same for all. The weighted mean is then FedAvg's model, and the default rate follows from the spec alone | A worker's own number of steps, which is FedNova and not FedAvg |
 | Who knows a shard's size? | The bundle. Owners get the weights as a plan | The worker's word, which an attacker would inflate |
 | How is a large shard not late? | One factor for the run, from the shards' sizes: the most batches over those of the worker who could complete a quorum. It stretches the deadlines and a referee's limit | Requiring `late = "wait"`, under which one silent worker stalls the run. A factor for each draw would be tighter, and matters only while somebody is silent |
-| What does `train` get? | A deep copy of the module. Its hooks, modes and frozen flags end with the call | The worker's module, whose parameters are views of read-only shared memory and whose layers have native shortcuts |
+| What does `train` get? | The module, with values of its own for the call. Its hooks, modes and frozen flags are put back afterwards | A deep copy, whose closures [lead to the original](bugs/own-train-skips-hooked-layers.md) |
 | How does the spec know of `train`? | Reading the spec sets `local_optimizer = "own"` from the file's source. Rates, identity and refusals then need no import | Asking the loaded module, which a submitting client and a report may not run |
 | How are attackers always drawn? | The lab gives the protocol a function: who goes first in a step's line. Only the draw calls it | A list in the spec, which would need the lab's schedules below the wall |
 | Which Neurotoxin? | The paper's: the last aggregate, which every replay has | The authors' code ranks by a clean gradient, a second pass that also depends on whose clean data is assumed |
