@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from turncoat.report.page_check import page_difference
+from turncoat.report.releases import Release
 from turncoat.report.table_check import check_tables
 
 
@@ -26,3 +28,9 @@ def test_they_pass_as_written_and_fail_with_another_number(tmp_path, name, relea
     table.write_text(table.read_text().replace(r"} & ", r"} & 9", 2))
     wrong = " ".join(check_tables(out, [], said.append))
     assert "report.html does not follow" in wrong and "grid-accuracy.tex does not follow" in wrong
+
+
+def test_a_figure_may_follow_a_table_with_no_legend_between():
+    table, figure = "<table><tr><td>47.0</td></tr></table>", '<figure><a class="save">SVG</a></figure>'
+    legend = '<p class="legend">Mean ± standard deviation over seeds</p>'
+    assert not page_difference(table + figure, table + legend + figure, Release.V0_7)

@@ -74,7 +74,7 @@ class _Texts(HTMLParser):
         return list(filter(None, told()))
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
-        self._is_skipping = tag == "style" or dict(attrs).get("class") in self._untold
+        self._is_skipping = tag == "style" or dict(attrs).get("class") in ("save", *self._untold)
         if tag == "summary":
             self._heading = []
             self._parts.append(("", self._heading))
