@@ -11,6 +11,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [papers](papers.md) | Where does Turncoat differ from its sources, and which of them were read? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | How much slower is 0.5.0 than 0.4.0? |
 | [weakened-promises](weakened-promises.md) | Which of 0.6.0's weaker promises are limits, and which were bugs? |
+| [wrong-answers-that-remain](wrong-answers-that-remain.md) | Which wrong answers remain, and why? |
 | **The step** | |
 | [step-protocol](step-protocol.md) | Where does the protocol differ from the starting design, and why? |
 | [exchanges](exchanges.md) | Should pieces travel, or only their sums? |

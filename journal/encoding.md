@@ -60,7 +60,7 @@ Rounding at random adds a sixth of a squared step to a value, and momentum β ke
 - **Room is checked for float32 first.** Only a run that would not fit so has its trial twice. Sweeps and submissions, which plan memory, have one for each task.
 - **Keys of sweeps' cells and of submissions** are hashes of specs in which 0.5.0 wrote `"int8"`. Both take `"auto"` for that.
 
-Not covered: scales that drift apart only in training, and a branch on other data, which keeps its origin's encoding. The trial runs once for each run, so
+Not covered: [scales that drift apart only in training](wrong-answers-that-remain.md#scales-that-drift), and a branch on other data, which keeps its origin's encoding. The trial runs once for each run, so
 machines cannot disagree. Two runs on processors that round differently could, if they stand exactly at a limit.
 
 ## What the choice follows

@@ -20,7 +20,7 @@ An autoencoder has its own key, since someone with unshifted labels would add `k
 
 A series may have its time first or last, and the longer axis need not be time. So without `channels` each value has its own scale, which drowns no channel in either case.
 
-A square of floats with one channel counts as an image by its shape. A series of that shape needs the key, and is not asked for it.
+A square of floats with one channel counts as an image by its shape, [unless the readings differ](bugs/square-series-read-as-image.md).
 
 The old tests lie in training/data/guesses.py, since waiting jobs must read their data as they would have. Only the search for places was deleted: it refused, and decided no bits.
 

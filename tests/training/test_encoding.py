@@ -8,6 +8,7 @@ import turncoat
 from tests.defenses.test_recomputing import EDITION_OF_0_5
 from tests.lab.small_runs import CORES
 from tests.spec.test_flaws import prepared
+from tests.test_known_issues import holds, known
 from tests.training.bundles import EXAMPLES
 from turncoat.bundle import needs
 from turncoat.bundle.bundle import with_encoding
@@ -61,6 +62,38 @@ def tables_for(base, scales=(), **tables):
 
 def wide(base, **tables):
     return turncoat.Experiment(base, **tables_for(base, [1000], **tables))
+
+
+WIDENING = """
+import torch
+
+class Model(torch.nn.Linear):
+    def forward(self, x):
+        gain = 1 + 999 * (self.bias.detach().abs().max() > 0)
+        return super().forward(torch.cat([x[:, :1] * gain, x[:, 1:]], 1))
+
+def build(shape, classes):
+    model = Model(20, classes)
+    torch.nn.init.zeros_(model.bias)
+    return model
+"""
+
+
+@known("the trial sees only the initial model")
+def test_a_column_that_widens_only_in_training_costs_the_median_nothing(tmp_path):
+    (tmp_path / "widening.py").write_text(WIDENING)
+    tables = {
+        "optimizer": {"name": "adamw", "rate": 0.003, "schedule": "cosine"},
+        "defense": {"name": "median"},
+    }
+    asked = turncoat.Experiment(
+        tmp_path, **tables_for(tmp_path, steps=200, model={"file": "widening.py"}, **tables)
+    )
+    default, exact = (
+        asked.set(changes).simulate(tmp_path / str(len(changes)), cores=1).summary.accuracy
+        for changes in ({}, {"exchange.encoding": "float32"})
+    )
+    holds(default > exact - 0.01)
 
 
 def test_one_wide_column_costs_the_median_nothing_under_adamw(tmp_path):

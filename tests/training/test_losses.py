@@ -94,6 +94,28 @@ def test_a_loss_that_reads_the_last_pass_is_scored_by_batches_and_says_so(tmp_pa
     assert task.evaluate(task.initial_model)[0] == pytest.approx(mean, abs=1e-5)
 
 
+@pytest.mark.parametrize("why", ["reads the pass", "reads each row", "too many logits"])
+def test_class_weights_count_in_full_where_a_loss_is_scored_by_batches(tmp_path, monkeypatch, why):
+    extra = {"reads the pass": "1e-3 * model.seen", "reads each row": "0 * (model.rows * labels).sum()"}
+    if why == "too many logits":
+        monkeypatch.setattr("turncoat.training.evaluation.MAX_JOINED_LOGITS", 100)
+    model = linear("model.bias.data[0] = 3").replace(
+        "logits = ", "self.rows = x.detach()[:, 0]\n        logits = "
+    )
+    own = loss(f"cross_entropy(logits, labels, torch.tensor([1.0, 99])) + {extra.get(why, 0)}")
+    spec, folder = spec_with(tmp_path, rare_class(), model=model, loss=own)
+    assert "scores.loss" in prepare_task(spec, folder).remarks
+    task = Task(folder)
+    x, labels = (torch.from_numpy(np.load(folder / f"arrays/test_{part}.npy")) for part in "xy")
+    weight, bias = task.state_dict(task.initial_model).values()
+    whole = float(cross_entropy(x @ weight.T + bias, labels.long(), torch.tensor([1.0, 99])))
+    assert task.evaluate(task.initial_model)[0] == pytest.approx(whole, rel=2e-4)
+    (earlier := tmp_path / "earlier").mkdir()
+    spec, folder = spec_with(earlier, rare_class(), model=model, loss=own)
+    prepare_task(replace(spec, flaws=["batches_by_labels"]), folder)
+    assert Task(folder).evaluate(task.initial_model)[0] != pytest.approx(whole, rel=1e-2)
+
+
 @pytest.mark.parametrize(("ignored", "via"), [(-100, "input"), (9, "data")])
 def test_a_masked_model_is_scored_on_its_masks_and_no_figure_is_blank(tmp_path, ignored, via):
     np.savez(tmp_path / "masked.npz", **masked_tokens(ignored))

@@ -121,3 +121,24 @@ def test_grey_floats_are_what_the_spec_says_or_what_a_stored_run_took_them_for(t
     ):
         expected = (x - x.mean(axes, keepdims=True)) / x.std(axes, keepdims=True)
         np.testing.assert_allclose(examples.test_x, expected, atol=1e-5)
+
+
+@pytest.mark.parametrize("shape", [(1, 12, 12), (12, 12, 1)])
+@pytest.mark.parametrize("axis", [1, 2])
+def test_a_square_of_floats_is_no_image_unasked_if_one_scale_would_drown_a_line(tmp_path, shape, axis):
+    x, y = np.random.default_rng(0).normal(size=(200, 12, 12)), np.arange(200) % 2
+    load_arrays(tmp_path, both_sets(x.reshape(-1, *shape), y))
+    x.swapaxes(1, axis)[:, 3] *= 1000
+    arrays = both_sets(x.reshape(-1, *shape), y)
+    with pytest.raises(SpecError, match=r'(?s)data\.kind.*kind = "series"'):
+        load_arrays(tmp_path, arrays)
+    np.testing.assert_allclose(load_arrays(tmp_path, arrays, kind="series").test_x.std(0), 1, atol=1e-4)
+    earlier = from_arrays(arrays, "data", flaws=["any_squares"]).test_x
+    np.testing.assert_allclose(earlier.reshape(x.shape), (x - x.mean()) / x.std(), atol=1e-4)
+
+
+def test_but_bytes_that_were_saved_as_floats_are_one_whatever_their_border(tmp_path):
+    x, y = pictures(20, 24, 24)
+    x[:, :4] %= 3
+    examples = load_arrays(tmp_path, both_sets(x[:, None] / 255 - 0.5, y))
+    np.testing.assert_allclose(examples.test_x[:, 0], (x - x.mean()) / x.std(), atol=1e-4)

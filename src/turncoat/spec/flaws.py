@@ -571,6 +571,13 @@ FLAWS = (
         lambda spec: spec.workers > SHARED_SLICES and any(table.name == "delayed" for table in spec.attack),
         "",
     ),
+    Flaw(
+        "batches_by_labels",
+        "loss",
+        lambda spec: bool(spec.loss.file),
+        "",  # the run's note on its test loss says so
+    ),
+    Flaw("any_squares", "data", _has_own_data, ""),
 )
 EDITION = len(FLAWS)
 EDITION_0_6, EDITION_0_7, EDITION_0_8 = 36, 69, 82

@@ -5,6 +5,7 @@ are mixed by the examples' contents, whatever their order in the file, and are o
 matters, examples with a trigger are shown a few at a time among clean ones, as an attacker would send them.
 
 A loss with class weights is no mean of its batches' losses, so a researcher's loss gets all logits at once.
+Where it cannot, each batch counts by what the loss divides it by.
 """
 
 import itertools
@@ -19,6 +20,7 @@ from torch import Tensor
 
 from turncoat.system.watchdog import note_progress
 from turncoat.training.data.shards import Shards
+from turncoat.training.divisors import divisor_of, mean_of
 from turncoat.training.forked import in_fork
 from turncoat.training.metrics import MAX_JOINED_LOGITS, Figures, Metric, are_right
 from turncoat.training.network import Network, counted
@@ -39,6 +41,7 @@ class TestSet:
     def __init__(self, shards: Shards, description: Description) -> None:
         self._shards = shards
         self._mixes, self._joins = description.mixes_tests, description.joins_loss
+        self._weighs = description.weighs_batches and self._joins is False
         form, count = description.form, shards.test_count
         at_once = max(1, TOKENS_AT_ONCE // form.shape[0]) if form.tokens else EVALUATED_AT_ONCE
         if self._mixes:
@@ -99,7 +102,8 @@ class TestSet:
         self, network: Network, tamper: Tamper | None, shown: Sequence[Shown] = ()
     ) -> tuple[float, float]:
         """Loss and accuracy. With `tamper` the loss is NaN, and so is the accuracy without any class."""
-        loss, right, labels, kept = 0.0, 0.0, 0, []
+        right, labels, kept, anchor = 0.0, 0, [], None
+        losses, counts, divisors = list[float](), list[int](), list[float]()
         for answers in self._answers(network, tamper):
             note_progress()
             logits, y = counted(*answers)
@@ -112,10 +116,14 @@ class TestSet:
             if tamper is None and self._joins:
                 kept.append((logits.clone(), y))  # a model may reuse its output's memory
             elif tamper is None:
-                loss += len(y) * network.criterion(logits, y).item()  # last, since a loss may work in place
+                if self._weighs:
+                    anchor = y[0].clone() if anchor is None else anchor
+                    divisors.append(divisor_of(network.criterion, logits, y, anchor))
+                counts.append(len(y))
+                losses.append(network.criterion(logits, y).item())  # last, since a loss may work in place
         if kept:
-            loss = labels * network.criterion(*map(torch.cat, zip(*kept, strict=True))).item()
-        return (np.nan if tamper else loss / labels, right / labels) if labels else (np.nan, np.nan)
+            losses, counts = [network.criterion(*map(torch.cat, zip(*kept, strict=True))).item()], [labels]
+        return mean_of(losses, counts, divisors) if losses else np.nan, right / labels if labels else np.nan
 
     def can_join(self, network: Network) -> bool:
         """Whether all logits fit, and the loss takes them and reads nothing that a pass left in the model."""

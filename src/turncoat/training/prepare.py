@@ -103,7 +103,7 @@ REPEATS_S = 1.0  # they only refuse a bad model early, so a slow one gets fewer
 COPIES_SIDE_BY_SIDE = 32  # of a model and its activations, that the forks of a trial may hold at once
 FAR_STATISTICS = 1e6  # as a count of batches, beyond any warm-up
 BY_BATCHES = (
-    "the test loss is a mean over batches, by their numbers of labels. The loss cannot be given the whole "
+    "the test loss is a mean over batches. The loss cannot be given the whole "
     "test set, which is too large for it, or it reads what a pass leaves in the model"
 )
 NO_SEED = derive(0, "loading")  # for what must be the same under every seed
@@ -219,6 +219,7 @@ def prepare_task(
         mixes_tests=True,
         contains_floats=True,
         has_one_thread=spec.has_own_gradient,
+        weighs_batches="batches_by_labels" not in spec.flaws,
         lends_module="copied_module" not in spec.flaws,
         steps_before=spec.origin.steps_before if spec.origin else 0,
         sends_from=spec.origin.sends_from if spec.origin else 0,

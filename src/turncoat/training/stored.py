@@ -96,6 +96,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     mixes_tests: bool = False
     contains_floats: bool = False  # whether a plug-in's floating-point mode ends with its call, after 0.4.0
     joins_loss: bool | None = None  # whether a loss plug-in is given the whole test set in one call
+    weighs_batches: bool = False  # if it is not, whether a batch counts by what the loss divides it by
     scores_here: bool = False  # not on a device, since a plug-in may read what a pass leaves in its process
     bars_tf32: bool = False  # on a device, whatever a plug-in's file or the environment has asked for
     refuses_strays: bool = False  # whether each pass looks for parameters outside the model

@@ -335,7 +335,8 @@ def _as_said(
 ) -> tuple[Array, tuple[int, ...]]:
     """The examples as a model gets them, and the axes along which each place has its own scale."""
     shape = x.shape[1:]
-    kind = keys.kind or kind_of_values(x, keys.channels, normalize or bool(keys.augment))
+    doubts_squares = normalize and not keys.augment and "any_squares" not in flaws
+    kind = keys.kind or kind_of_values(x, keys.channels, normalize or bool(keys.augment), doubts_squares)
     if kind == "images":
         if normalize and len(shape) == 3 and not place_of_channels(shape, keys.channels, by_colours=False):
             advice = 'Add channels = "first" or channels = "last" to [data].'

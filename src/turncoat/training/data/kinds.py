@@ -1,11 +1,11 @@
-"""What examples are. Their type and shape say so, or else the spec must. Their values are no evidence."""
+"""What examples are. Their type and shape say so, or else the spec must. No value chooses a reading."""
 
 from typing import Literal
 
 import numpy as np
 
 from turncoat.spec.errors import SpecError
-from turncoat.training.data.names import Array
+from turncoat.training.data.names import Array, blocks_of
 from turncoat.training.data.pictures import COLOUR_COUNTS, LEAST_SIDE, Channels, place_of_channels
 from turncoat.training.stored import IGNORED
 
@@ -13,9 +13,11 @@ Kind = Literal["images", "series", "vectors", "tokens", "tags"]
 
 FIELD = "data.kind"
 ADD = "Add one of these lines to [data]:"
+BYTE_VALUES = 256
+DROWNED = 1 / 4  # of the deviation of all values
 
 
-def kind_of_values(x: Array, channels: Channels | None, is_changed: bool) -> Kind:
+def kind_of_values(x: Array, channels: Channels | None, is_changed: bool, doubts_squares: bool) -> Kind:
     """For a spec that names none. `is_changed` says whether the values are standardised or augmented."""
     shape, place = x.shape[1:], place_of_channels(x.shape[1:], channels if x.ndim == 4 else None, False)
     if len(shape) == 1:
@@ -23,7 +25,9 @@ def kind_of_values(x: Array, channels: Channels | None, is_changed: bool) -> Kin
     *counts, height, width = (shape[2], *shape[:2]) if place == "last" else shape
     has_pixels = x.dtype in (np.uint8, np.bool_) or (place and counts[0] in COLOUR_COUNTS[1:])
     is_picture = has_pixels and (height == width or min(height, width) >= LEAST_SIDE)
-    if is_picture or (counts == [1] and height == width) or (place and channels):
+    if is_picture or (place and channels):
+        return "images"
+    if counts == [1] and height == width and not (doubts_squares and _scale_matters(x, height)):
         return "images"
     if not (is_changed or place == "last"):
         return "vectors"  # every reading leaves them as they are
@@ -34,6 +38,13 @@ def kind_of_values(x: Array, channels: Channels | None, is_changed: bool) -> Kin
         '  kind = "series"   # with channels = "first" or "last", each channel has its own\n'
         '  kind = "vectors"  # each value has its own',
     )
+
+
+def _scale_matters(squares: Array, side: int) -> bool:
+    """Whether one scale would drown a row or a column, which may be a channel. Bytes had one scale anyway."""
+    some = next(blocks_of(squares)).reshape(-1, side, side).astype(np.float64)
+    lines = np.concatenate([some.std((0, 1)), some.std((0, 2))])
+    return bool(((lines > 0) & (lines < DROWNED * some.std())).any()) and len(np.unique(some)) > BYTE_VALUES
 
 
 def scaled_axes(kind: Kind, axes: int, channels: Channels | None) -> tuple[int, ...]:
