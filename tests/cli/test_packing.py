@@ -1,6 +1,5 @@
 """`pack` holds every run of a folder and nothing of the researcher's, or fails."""
 
-import base64
 import shutil
 import tarfile
 
@@ -67,9 +66,7 @@ def test_nothing_of_the_researchers_is_packed(out):
     whole = packed(out)
     for name in ("runs/1/notes.txt", "worst.docx", "worst.svg", "worst.pdf", "breakdown.svg", "search.json"):
         (out / name).write_text(name)
-    (out / "report.html").write_bytes(
-        b'href="data:image/svg+xml;base64,%b"' % base64.b64encode(b"breakdown.svg")
-    )
+    (out / "report.html").write_text('<a download="breakdown.svg" href="data:image/svg+xml;base64,">')
     (out / "runs/1/scratch").mkdir()
     (out / "runs/1/scratch/link").symlink_to(out / "worst.docx")
     more = {name: data for name, data in packed(out).items() if name not in whole}

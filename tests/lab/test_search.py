@@ -10,6 +10,7 @@ from tests.lab.small_runs import simulated, small_spec
 from turncoat.cli.main import make_app
 from turncoat.report.compare import BACKDOOR
 from turncoat.report.packing import pack
+from turncoat.search.check import check_search
 from turncoat.search.command import search, vet
 from turncoat.search.findings import Trial
 from turncoat.search.plans import Family, Range, bracket, toward_breakdown, toward_worst
@@ -22,6 +23,14 @@ def defend(rows, f):
         raise ValueError("it cannot")
     return rows.mean(0) * (1e30 if f in (3, 4) else 1)
 """
+
+
+@pytest.fixture(autouse=True)
+def checked(tmp_path):
+    """Whatever a search has met, its files follow from its runs."""
+    yield
+    for file in tmp_path.glob("*/search.json"):
+        assert not check_search(file.parent, print)
 
 
 def tried(families, runs, harm):

@@ -131,7 +131,10 @@ def verify(
         else:
             from turncoat.verify.command import verify as check  # type: ignore[assignment]
     elif (folder / PLANNED_FILE).is_file() or any(folder.glob(f"*/{BUNDLE}")):
-        from turncoat.report.sweep_check import verify_sweep as check  # type: ignore[assignment]
+        from turncoat.report.sweep_check import verify_sweep
+        from turncoat.search.check import check_search
+
+        check = partial(verify_sweep, check_search=check_search)
     else:
         raise SpecError(str(folder), "is not the folder of a run, nor of a sweep.")
     chosen = None if steps is None else flags.parse_steps(steps, MAX_STEPS)

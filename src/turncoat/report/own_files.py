@@ -49,13 +49,14 @@ def recorded_in(out: Path) -> dict[str, str]:
     return {}
 
 
-def search_figures(folder: Path) -> list[Path]:
+def search_figures(folder: Path, unedited: bool = False) -> list[Path]:
     """Those that the search's page shows. Any other file of such a name may be the researcher's."""
     shown = []
     for name in SEARCH_FIGURES:
         with suppress(OSError):
-            svg = base64.b64encode((folder / f"{name}.svg").read_bytes())
-            if b'base64,%b"' % svg in (folder / REPORT_FILE).read_bytes():
+            svg = base64.b64encode((folder / f"{name}.svg").read_bytes()).decode() + '"' if unedited else ""
+            link = f'download="{name}.svg" href="data:image/svg+xml;base64,{svg}'
+            if link.encode() in (folder / REPORT_FILE).read_bytes():
                 shown += [folder / f"{name}.svg", folder / f"{name}.pdf"]
     return shown
 

@@ -55,7 +55,11 @@ MISSING = "–"
 class Picture:
     name: str
     svg: Markup
-    url: str
+    data: bytes  # as a file
+
+    @property
+    def url(self) -> str:
+        return _data_url(self.data, "image/svg+xml")
 
 
 @dataclass(frozen=True)
@@ -265,7 +269,7 @@ def pictures_of(drawings: Iterable[Drawing], is_drawn: bool = True) -> list[Pict
     for name, figure in drawings:
         svg = save(figure, "svg") if is_drawn else b"<svg></svg>"
         inline = Markup(svg[svg.index(b"<svg") :].decode())
-        pictures.append(Picture(name, inline, _data_url(svg, "image/svg+xml")))
+        pictures.append(Picture(name, inline, svg))
     return pictures
 
 

@@ -30,7 +30,7 @@ def page_difference(stored: str, made: str, release: Release) -> str:
     theirs, ours = _Texts(stored), _Texts(made, ("interval", "best") if release is Release.V0_7 else ())
     if release is Release.THIS:
         return _first_change(theirs.blocks + theirs.settings, ours.blocks + ours.settings) or _first_change(
-            *([line.strip() for line in it.splitlines()] for it in (stored, made))
+            *([*filter(None, map(str.strip, it.splitlines()))] for it in (stored, made))
         )
     known = [it for it in theirs.settings if not it.startswith("audit.key ")]
     return _first_change(theirs.results(), ours.results()) or _first_change(

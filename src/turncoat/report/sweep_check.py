@@ -29,6 +29,7 @@ def verify_sweep(
     steps: Iterable[int] | None = None,
     report: Callable[[str], None] = print,
     cores: int | None = None,
+    check_search: Callable[[Path, Callable[[str], None]], list[str]] | None = None,
 ) -> bool:
     """Whether all is sound. Raises `CannotReproduce` if nothing is wrong, but a run cannot be recomputed."""
     planned = read_planned(out / PLANNED_FILE) if (out / PLANNED_FILE).exists() else []
@@ -47,7 +48,9 @@ def verify_sweep(
     if not problems:
         if lacking := len(planned) - len(begun):
             report(f"{lacking} of {len(planned)} cells have no run")
-        is_of_search = (out / SEARCH_FILE).exists() and is_search_page(out / REPORT_FILE)
+        is_of_search = check_search and is_search_page(out / REPORT_FILE)
+        if check_search and (is_of_search or (out / SEARCH_FILE).exists()):
+            problems += check_search(out, report)
         problems += check_tables(out, [out / each.folder for each in begun], report, not is_of_search)
         problems += [problem for run in runs for problem in check_tables_of_run(run.folder, lambda _: None)]
     if unknown and not problems:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from turncoat.report.compare import MEASURES, Measure, headline_of, metric_measures
+from turncoat.report.own_files import search_figures
 from turncoat.report.runs import WITH_RESULT
 from turncoat.results.files import REPORT_FILE, SEARCH_FILE, write_json
 from turncoat.search.findings import Breakdown, Finding, Findings, Trial, group_of, trial_of
@@ -19,6 +20,7 @@ from turncoat.search.plans import (
 )
 from turncoat.search.question import CONTROL, Question
 from turncoat.simulate.batch import Ending, check_sweep, simulate_all
+from turncoat.simulate.sweep_folder import SPEC_FILE
 from turncoat.spec import SpecError
 from turncoat.spec.sweep import MAX_CELLS, Cell, label_of
 
@@ -31,8 +33,10 @@ def search(
 ) -> list[Finding]:
     """Run or resume them, and write search.json and the report. `ended` hears of each cell once."""
     vet(questions)
+    if (out / SPEC_FILE).exists():
+        raise SpecError("--out", f"{out} holds a sweep, whose spec and report a search would replace.")
     endings: dict[str, Ending] = {}
-    searches = [_Search(question, endings) for question in questions]
+    searches = [Search(question, endings) for question in questions]
     plans = [each.rounds() for each in searches]
 
     def note(ending: Ending) -> None:
@@ -43,8 +47,9 @@ def search(
     while cells := [cell for plan in plans for cell in next(plan, [])]:
         if not endings:
             check_sweep(cells, questions[0].base, out, cores)
-            for name in (SEARCH_FILE, REPORT_FILE):  # an earlier search's
-                (out / name).unlink(missing_ok=True)
+            earlier = (*search_figures(out, unedited=True), out / SEARCH_FILE, out / REPORT_FILE)
+            for file in earlier:
+                file.unlink(missing_ok=True)
         if new := {cell.key: cell for cell in cells if cell.key not in endings}:
             done = [ending.cell for ending in endings.values() if ending.state in WITH_RESULT]
             simulate_all([*done, *new.values()], questions[0].base, out, cores, note)
@@ -68,7 +73,7 @@ def vet(questions: Sequence[Question]) -> None:
         raise SpecError("search", f"may take {cells:,} runs, and the limit is {MAX_CELLS:,}.")
 
 
-class _Search:
+class Search:
     def __init__(self, question: Question, endings: dict[str, Ending]) -> None:
         self._question, self._asked, self._endings = question, question.asked, endings
         self._trials: list[Settings] = []

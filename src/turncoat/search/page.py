@@ -11,10 +11,10 @@ from matplotlib.ticker import PercentFormatter
 from turncoat.report.compare import DETECTION, Measure
 from turncoat.report.contents import Drawing
 from turncoat.report.figures import BAND_OPACITY, draw_legend, look_of, save, style, wrapped
-from turncoat.report.page import pictures_of, template
+from turncoat.report.page import Picture, pictures_of, template
 from turncoat.results.files import REPORT_FILE
 from turncoat.search.findings import Finding, Trial
-from turncoat.search.question import Question
+from turncoat.search.question import Question, SearchSpec
 from turncoat.spec.sweep import label_of
 from turncoat.system.files import write_atomically
 
@@ -26,31 +26,41 @@ Line = Sequence[tuple[float, Trial]]
 def write_page(
     questions: Sequence[Question], findings: Sequence[Finding], measures: Sequence[Measure], out: Path
 ) -> None:
-    title = questions[0].spec.name.partition(": ")[0]
-    names = [finding.name.removeprefix(f"{title}: ") for finding in findings]
     with style():
         drawings = (
-            list(_drawings(questions[0], findings, measures[0], names))
+            list(_drawings(questions[0], findings, measures[0], _names(findings)))
             if len({it.name for it in measures}) == 1
             else []
         )
-        for name, figure in drawings:
-            for kind in ("svg", "pdf"):
-                write_atomically(out / f"{name}.{kind}", save(figure, kind), durable=False)
-        page = template("search.html").render(
-            title=title,
-            asked=questions[0].asked,
-            searches=list(zip(names, findings, measures, strict=True)),
-            detection=[
-                it
-                for it in DETECTION
-                if any(it.name in (each.worst.detection if each.worst else ()) for each in findings)
-            ],
-            pictures=pictures_of(drawings),
-            label=label_of,
-            text=text_of,
-        )
+        pictures = pictures_of(drawings)
+        for (name, figure), picture in zip(drawings, pictures, strict=True):
+            write_atomically(out / f"{name}.svg", picture.data, durable=False)
+            write_atomically(out / f"{name}.pdf", save(figure, "pdf"), durable=False)
+        page = render_page(questions[0].asked, findings, measures, pictures)
     write_atomically(out / REPORT_FILE, page.encode(errors="replace"), durable=False)
+
+
+def render_page(
+    asked: SearchSpec, findings: Sequence[Finding], measures: Sequence[Measure], pictures: Sequence[Picture]
+) -> str:
+    return template("search.html").render(
+        title=findings[0].name.partition(": ")[0],
+        asked=asked,
+        searches=list(zip(_names(findings), findings, measures, strict=True)),
+        detection=[
+            it
+            for it in DETECTION
+            if any(it.name in (each.worst.detection if each.worst else ()) for each in findings)
+        ],
+        pictures=pictures,
+        label=label_of,
+        text=text_of,
+    )
+
+
+def _names(findings: Sequence[Finding]) -> list[str]:
+    title = findings[0].name.partition(": ")[0]
+    return [finding.name.removeprefix(f"{title}: ") for finding in findings]
 
 
 def text_of(measure: Measure, mean: float | None, interval: tuple[float, float] | None = None) -> str:
