@@ -114,3 +114,13 @@ def test_a_borrowed_module_comes_back_as_it_was_also_after_an_error():
         net.notes["counts"] += 1
         raise ZeroDivisionError
     assert looks() == before and all(each.grad is None for each in net.parameters())
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_a_scripted_module_gets_its_own_tensors_back():
+    net = torch.jit.script(nn.Linear(2, 2))
+    weight, values = net.weight, net.weight.tolist()
+    with borrowed(net):
+        net.load_state_dict({name: each + 1 for name, each in net.state_dict().items()}, assign=True)
+        net.eval()
+    assert net.weight is weight and weight.tolist() == values and net.training

@@ -4,7 +4,7 @@ A copy would not do: a hook, a lambda or a local class still leads to the layers
 object stays the one that it is. Tensors get values of their own for the time, and containers are refilled.
 """
 
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -17,6 +17,7 @@ import torch
 from torch import Tensor, nn
 
 SHARED = (type, FunctionType, ModuleType, Logger, str, bytes, int, float, type(None))  # no part of a module
+PLAIN = (dict, OrderedDict, set, list)
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 Undo = Callable[[], object]
@@ -31,7 +32,9 @@ def borrowed(module: nn.Module, *others: object) -> Iterator[None]:
     undos: list[Undo] = []
     try:
         while waiting:
-            if not isinstance(part := waiting.pop(), SHARED) and id(part) not in seen:
+            if type(part := waiting.pop()) in PLAIN and not part:  # as most of a layer's hooks are
+                undos.append(part.clear)
+            elif not isinstance(part, SHARED) and id(part) not in seen:
                 seen[id(part)] = part
                 undos += _undos_of(part)
                 waiting += _parts_of(part)
@@ -63,7 +66,8 @@ def _undos_of(part: Any) -> Iterator[Undo]:
         yield partial(_reset_tensor, part, part.data, part.requires_grad, hooks)
         part.grad, part.data = None, part.data.clone()
     elif isinstance(part, torch.jit.ScriptModule):
-        yield partial(setattr, part, "training", part.training)
+        tensors = [*part.named_parameters(recurse=False), *part.named_buffers(recurse=False)]
+        yield from (partial(setattr, part, *each) for each in [("training", part.training), *tensors])
     elif isinstance(part, nn.Module):  # a parametrization gives it another class
         yield partial(object.__setattr__, part, "__class__", type(part))
 
