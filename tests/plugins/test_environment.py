@@ -13,11 +13,10 @@ from tests.plugins.test_files_by_seed import places
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, MODEL, finished, make, outcome
 from tests.service.test_authors_task import check
 from tests.test_known_issues import holds, known
-from turncoat.bundle.variables import slow_hash
 from turncoat.queue.parts import FOUND, Parts
 from turncoat.queue.submission import Submission, index_in, pack
 from turncoat.spec import PluginError, SpecError
-from turncoat.spec.frozen.environment import OF_THE_MACHINE, PACKAGE
+from turncoat.spec.frozen.environment import OF_THE_MACHINE, PACKAGE, slow_hash
 from turncoat.spec.frozen.index import encode_index
 from turncoat.verify.command import CannotReproduce
 

@@ -2,16 +2,15 @@
 
 from collections.abc import Iterable, Sequence
 from functools import partial
-from importlib.metadata import packages_distributions
 from pathlib import Path
 
 from turncoat.bundle.held import plugin_places
 from turncoat.bundle.listings import Surroundings, stored_in
 from turncoat.bundle.reach import PLAIN_LIBRARIES, reach_of
-from turncoat.bundle.variables import slow_hash
 from turncoat.spec import Spec, SpecError
+from turncoat.spec.frozen.environment import slow_hash
 from turncoat.spec.frozen.index import Frozen
-from turncoat.spec.frozen.libraries import installed_version
+from turncoat.spec.frozen.libraries import installed_version, providers_of
 from turncoat.spec.own_settings import settings_of
 from turncoat.system.plugin_process import first_surroundings
 
@@ -42,11 +41,12 @@ def uncompared(frozen: Frozen, store: Path, spec: Spec) -> list[str]:
     return sorted(it for it in folders if not (f"{it}/".startswith(starts) or frozen.is_output(it)))
 
 
-def versions_of(frozen: Frozen, place: str, modules: Iterable[Path]) -> dict[str, str]:
+def versions_of(frozen: Frozen, place: str, modules: Iterable[Path], specs: Iterable[Spec]) -> dict[str, str]:
     """Of what a plug-in's modules import. The run's probes answer for PyTorch and NumPy."""
-    imports = reach_of(tuple(map(Path.read_bytes, modules)), frozenset()).imports
+    called = frozenset(["columns", *(spec.worker.function for spec in specs if spec.worker.file)])
+    imports = reach_of(tuple(map(Path.read_bytes, modules)), called).modules
     held = [Path(each) for each in frozen.imported[place]]
     below = (it.relative_to(root) for it in held for root in frozen.searched if it.is_relative_to(root))
     own = {it.parts[0].partition(".")[0] for it in below} | {it.partition(".")[0] for it in frozen.packages}
-    providers = packages_distributions() if (others := imports - PLAIN_LIBRARIES - own) else {}
-    return {name: installed_version(name) for each in others for name in providers.get(each, ()) if name}
+    others = [it for it in imports if it.partition(".")[0] not in PLAIN_LIBRARIES | own]
+    return {name: installed_version(name) for name in sorted(providers_of(others) if others else ())}

@@ -20,7 +20,12 @@ class Reach(NamedTuple):
     names: frozenset[str]  # of variables and attributes
     texts: frozenset[str]  # but for those on lines that write
     all_texts: frozenset[str]
-    imports: frozenset[str]  # top-level modules
+    modules: frozenset[str]  # that it imports, by their dotted names
+
+    @property
+    def imports(self) -> frozenset[str]:
+        """The top-level ones."""
+        return frozenset(name.partition(".")[0] for name in self.modules)
 
 
 @lru_cache(maxsize=64)
@@ -36,7 +41,7 @@ def reach_of(modules: tuple[bytes, ...], settings: frozenset[str]) -> Reach:
     constants, imports = set(settings), set[str]()
     while waiting := waiting + [it for name in unnamed.keys() & (names | texts) for it in unnamed.pop(name)]:
         nodes = [*ast.walk(node := waiting.pop())]
-        imports.update(name.partition(".")[0] for level, name in imports_among(nodes) if not level)
+        imports.update(name for level, name in imports_among(nodes) if not level)
         for each in nodes:
             match each:
                 case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name, asname=str()):

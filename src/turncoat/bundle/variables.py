@@ -3,15 +3,13 @@
 Up to 0.7.0 a run had only a hash that is slow to guess from, unless the value was a path in its index.
 """
 
-import hashlib
 import os
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 
 from blake3 import blake3
 
-from turncoat.spec.frozen.environment import USUAL_PLACES
+from turncoat.spec.frozen.environment import USUAL_PLACES, slow_hash
 from turncoat.spec.frozen.index import Frozen, digest_of
 from turncoat.system.plugin_process import first_surroundings
 
@@ -20,13 +18,6 @@ def _value_of(variable: str) -> str:
     """Its hash before any plug-in ran. Empty if it is unset or an absolute path, since no place counts."""
     value = first_surroundings()[0].get(variable)
     return "" if value is None or value.startswith("/") else slow_hash(variable, value)
-
-
-@cache
-def slow_hash(variable: str, value: str) -> str:
-    """Reports compare those of any two runs, so the salt cannot be a run's own."""
-    salt = os.fsencode(f"turncoat variable {variable}")
-    return hashlib.scrypt(os.fsencode(value), salt=salt, n=1 << 14, r=8, p=1, dklen=16).hex()
 
 
 def _held_below(frozen: Frozen, value: str) -> list[str]:

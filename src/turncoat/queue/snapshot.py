@@ -11,9 +11,8 @@ from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.declared import declare, versions_of
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import carried_paths, survey
-from turncoat.bundle.variables import slow_hash
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.frozen.environment import unnamed
+from turncoat.spec.frozen.environment import other_values, unnamed
 from turncoat.spec.frozen.index import HUBS, Frozen, in_hubs_cache
 
 
@@ -35,7 +34,7 @@ def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Fro
     of_steps = {file for spec in specs for where, file in plugin_files(spec).items() if where != "data"}
     for place in (frozen.plugins[file] for file in of_steps):
         modules = (Path(each) for each in frozen.imported[place] if each.endswith(".py"))
-        frozen.versions[place] = versions_of(frozen, place, modules)
+        frozen.versions[place] = versions_of(frozen, place, modules, specs)
     return frozen
 
 
@@ -63,7 +62,6 @@ def check_snapshot(stored: Mapping[str, bytes]) -> None:
     places = [place for place, digest in frozen.files.items() if digest in unsound or digest not in stored]
     if name := min(places or unsound, default=None):
         raise SpecError("files", f"{name} changed as it was packed or sent. Submit it again.")
-    for name, digest in frozen.variables.items() if frozen.env is None else ():  # from a client of 0.7.0
-        if name not in os.environ or digest != slow_hash(name, os.environ[name]):
-            said = f"this cluster and your computer differ in the variable {name}, which a plug-in reads."
-            raise SpecError("", f"{said} Upgrade Turncoat where you submit, and name it in `env`.")
+    for name in other_values(frozen, os.environ):  # from a client of 0.7.0
+        said = f"this cluster and your computer differ in the variable {name}, which a plug-in reads."
+        raise SpecError("", f"{said} Upgrade Turncoat where you submit, and name it in `env`.")

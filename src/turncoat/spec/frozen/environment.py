@@ -4,6 +4,7 @@ All others are removed, so no result depends on one. Whoever has set one may yet
 call fails if the plug-in asks for it, or spells its name and leaves the asking to other code.
 """
 
+import hashlib
 import json
 import os
 import re
@@ -40,6 +41,28 @@ PACKAGE = f"{os.path.dirname(os.path.dirname(os.path.dirname(__file__)))}/"
 
 def unnamed(names: Iterable[str], frozen: Frozen) -> set[str]:
     return {it for it in names if not OF_THE_MACHINE.fullmatch(it)} - {*(frozen.env or ()), *frozen.passed}
+
+
+@cache
+def slow_hash(variable: str, value: str) -> str:
+    """Reports compare those of any two runs, so the salt cannot be a run's own."""
+    salt = os.fsencode(f"turncoat variable {variable}")
+    return hashlib.scrypt(os.fsencode(value), salt=salt, n=1 << 14, r=8, p=1, dklen=16).hex()
+
+
+def other_values(frozen: Frozen, here: Mapping[str, str]) -> list[str]:
+    """The variables that a job of 0.7.0 or before has only the hashes of, and that differ here.
+
+    No hash stands for any absolute path, and up to 0.6.0 also for one that was unset.
+    """
+
+    def is_alike(name: str, digest: str) -> bool:
+        if (value := here.get(name)) is None:
+            return not (digest or frozen.is_ordered)
+        return slow_hash(name, value) == digest if digest else value.startswith("/")
+
+    hashed = frozen.variables.keys() - frozen.values if frozen.env is None else ()
+    return sorted(name for name in hashed if not is_alike(name, frozen.variables[name]))
 
 
 def restore_variables(values: Mapping[str, str | None]) -> None:
