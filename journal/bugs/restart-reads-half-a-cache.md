@@ -5,4 +5,4 @@
 - **Fix.** With a data plug-in, a kill before the run's data is stored ends the command, which says that a cache may be half written.
 - **Cost.** Such a kill needs the command again.
 - **Test.** tests/plugins/test_killed_load.py.
-- **Left.** As in any script, the next `load` reads that cache unless it is deleted, also in a sweep's next cell. A later restart empties a log that the first lines open with `w`, as a resume does.
+- **Left.** The next `load` read that cache, until [it was refused](next-load-reads-half-a-cache.md). A later restart empties a log that the first lines open with `w`, as a resume does.

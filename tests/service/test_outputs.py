@@ -88,7 +88,7 @@ def test_every_hooks_outputs_arrive_also_from_a_removed_machine_and_go_with_the_
 def test_the_folders_exist_for_a_local_load_and_none_is_left_empty(tmp_path, writes):
     (tmp_path / "spec.toml").write_text(SPEC)
     listing = LOADING.replace('open("logs/loaded.txt", "w")', 'open("/dev/null", "w")')
-    listing = listing.replace("    return", "    import os\n    assert os.path.isdir('logs')\n    return")
+    listing += "\nimport os\nassert os.path.isdir('logs')\n"
     (tmp_path / "loading.py").write_text(LOADING if writes else listing)
     command = [sys.executable, "-m", "turncoat", "simulate", "spec.toml", "--out", "run"]
     subprocess.run(command, cwd=tmp_path, check=True)

@@ -11,7 +11,7 @@ from functools import cache
 from itertools import filterfalse
 from pathlib import Path
 
-from turncoat.spec.frozen.index import LOADER_FILE, Frozen
+from turncoat.spec.frozen.index import LOADER_FILE
 from turncoat.system.hangs import held_up
 from turncoat.system.scratch import new_scratch, temporary_root, written_in
 
@@ -40,15 +40,15 @@ def turn_in(folder: str, is_alone: bool) -> Iterator[None]:
 
 
 @contextmanager
-def with_outputs(frozen: Frozen, shadow: Path | None) -> Iterator[None]:
-    """They exist for a `load` in the researcher's folder too. Those that it leaves empty there go again."""
+def with_outputs(places: Iterable[str], shadow: bool, project: str = "") -> Iterator[None]:
+    """They exist for a data plug-in in the researcher's folder too. Those left empty there go again."""
     made = []
-    for place in filterfalse(os.path.isdir, frozen.outputs):
-        folder = Path(f"{shadow or ''}{place}")
+    for place in filterfalse(os.path.isdir, places):
+        folder = Path(f"{shadow_of_checks() if shadow else ''}{place}")
         for each in filterfalse(Path.exists, reversed([folder, *folder.parents])):
             with suppress(OSError):
                 each.mkdir()
-                made += [each] if shadow or each.is_relative_to(frozen.folder) else []
+                made += [each] if shadow or each.is_relative_to(project) else []
     try:
         yield
     finally:

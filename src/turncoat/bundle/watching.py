@@ -29,6 +29,7 @@ from turncoat.bundle.loaded import (
 )
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, keep_dates, keep_links, survey
+from turncoat.bundle.unfinished import noting_writes, refuse_unfinished
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, is_only_tried, may_poison, only_trying
 from turncoat.spec.frozen.index import (
@@ -54,6 +55,7 @@ from turncoat.system.scratch import UNREAD, new_scratch, temporary_root, tidy, w
 T = TypeVar("T")
 
 UPLOADED = ".frozen"  # in a submission
+FIRST_OUTPUTS = "outputs"  # beside the bundle of a job that is prepared, whose trials write in `SCRATCH`
 
 
 class Watcher:
@@ -70,6 +72,8 @@ class Watcher:
         uploaded = read_index(base / UPLOADED)
         self._store = base.absolute() / UPLOADED if uploaded else None
         self.frozen = frozen = uploaded or survey(base, plugins, named, data)
+        if sandbox.MARK not in os.environ and any(spec.data.file for spec in specs):
+            refuse_unfinished(frozen.folder)
         if lacking := {*plugins}.difference(frozen.plugins) or {*named}.difference(frozen.named):
             raise SpecError("files", f"the submission's frozen folder lacks {min(lacking)!r}.")
         frozen.plugins = {file: frozen.plugins[file] for file in plugins}
@@ -131,7 +135,7 @@ class Watcher:
             examples = load()
             self._take(written_in_copy(self._folder))
         elif self._is_check or is_only_tried.get():
-            with with_outputs(self.frozen, shadow_of_checks()):
+            with with_outputs(self.frozen.outputs, shadow=True):
                 examples = load()
             self._take(written_in_shadow())
         else:
@@ -175,9 +179,10 @@ class Watcher:
         folder = self.frozen.folder
         if not is_shadow_used():
             with turn_in(folder, is_alone=False):
+                refuse_unfinished(folder)
                 before = self._stamps()
                 try:
-                    with only_trying(), with_outputs(self.frozen, shadow_of_checks()):
+                    with only_trying(), with_outputs(self.frozen.outputs, shadow=True):
                         publish()
                         examples = load()
                 except (PluginError, SpecError):
@@ -190,8 +195,13 @@ class Watcher:
                 finally:
                     publish()
         with turn_in(folder, is_alone=True):
+            refuse_unfinished(folder)
+            caches = [each for each in written_in_shadow() if not self.frozen.is_output(each)]
             first, self._first_stamps = self._first_stamps, {}  # if it fails, its own writes are not to blame
-            with with_outputs(self.frozen, None):
+            with (
+                noting_writes(folder, caches),
+                with_outputs(self.frozen.outputs, shadow=False, project=folder),
+            ):
                 before, examples, self._first_stamps = self._stamps(), load(), first
             self._loaded = set_aside(self._written_since(before), self._folder)
         return examples
@@ -323,7 +333,7 @@ class Watcher:
         frozen = replace(self.frozen, plugins=places, files=stored, versions={})
         for place in places.values():
             modules = (store / stored[each] for each in frozen.imported[place] if each.endswith(".py"))
-            frozen.versions[place] = versions_of(frozen, place, modules)
+            frozen.versions[place] = versions_of(frozen, place, modules, [spec])
         frozen.uncompared = uncompared(frozen, store, spec)
         name, index = encode_index(frozen)
         (store / name).write_bytes(index)
@@ -352,11 +362,10 @@ class Watcher:
         roots = [Path(root) for root, plugin, *_ in self._notes() if plugin in attacks]
         written = {f"poison-{root.name}": written_in(root) for root in roots}
         is_job = sandbox.MARK in os.environ
+        folder = bundle.with_name(FIRST_OUTPUTS if is_job else SCRATCH)
         for process, places in (written | {"load": written_in_copy(self._folder)}).items():
             for name, file in self.frozen.outputs_among(places) if is_job else places.items():
-                (kept := Path(f"{bundle.with_name(SCRATCH)}/{process}/{name}")).parent.mkdir(
-                    parents=True, exist_ok=True
-                )
+                (kept := Path(f"{folder}/{process}/{name}")).parent.mkdir(parents=True, exist_ok=True)
                 shutil.copy2(file, kept)
 
 
