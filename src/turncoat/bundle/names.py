@@ -8,12 +8,16 @@ from typing import Any
 
 from msgspec.structs import fields
 
+from turncoat.bundle.loaded import with_outputs
+from turncoat.bundle.reach import reach_of
 from turncoat.defenses import RULES, plugin_files_of
 from turncoat.lab.attacks import ATTACKS
 from turncoat.lab.plugin.guard import Guard
 from turncoat.spec import Spec, SpecError, load_plugin, plugin_errors
 from turncoat.spec.frozen.boundary import bind
-from turncoat.spec.shadowed import shadowed
+from turncoat.spec.frozen.index import Frozen
+from turncoat.spec.frozen.modules import imported_by
+from turncoat.spec.shadowed import LOCAL_KEYS, shadowed
 from turncoat.training.data.sources import SOURCES
 from turncoat.training.forked import in_fork
 from turncoat.training.losses import LOSSES
@@ -23,14 +27,17 @@ from turncoat.training.optimizers import OPTIMIZERS
 from turncoat.training.own_optimizer import keys_of_schedule
 from turncoat.training.repeating import Function
 
+ANY_KEYWORD = "**"
+OF_DATA = ("normalize", "tokens", "ignore_label", "augment_keeps_targets", "labels_equal_tokens")
 known_names: dict[tuple[Path, str], list[str]] = {}  # or each check would wait for the file's imports
 
 
 def check_names(spec: Spec, base: Path) -> None:
     """For a clean process."""
+    outputs = [Frozen(folder=str(base.resolve())).place_of(each) for each in spec.outputs]
     for where, table, built_in, function, arguments, ours in (
         ("model", spec.model, MODELS, "build", 2, ()),
-        ("data", spec.data, SOURCES, "load", 0, ("normalize", "tokens")),
+        ("data", spec.data, SOURCES, "load", 0, OF_DATA),
         ("loss", spec.loss, LOSSES, "loss", 2, ()),
         ("optimizer", spec.optimizer, OPTIMIZERS, "update", 4, keys_of_schedule(spec.optimizer.settings)),
         ("worker", spec.worker, (), spec.worker.function, 2, ()),
@@ -40,7 +47,10 @@ def check_names(spec: Spec, base: Path) -> None:
             _check_name(where, table, built_in)
             passed_on = {"optimizer": "momentum", "worker": "slots", "defense": "f"}.get(where)
             listed = _names_in_fork if where in ("model", "data", "loss", "worker") else _names
-            names = {*listed(base / table.file, function, arguments)} - {passed_on}
+            with with_outputs(outputs if where == "data" else [], shadow=True):
+                names = {*listed(base / table.file, function, arguments)} - {passed_on}
+            if where == "worker" and ANY_KEYWORD in names:
+                names |= _spelt_by(base / table.file, function, base) & {*LOCAL_KEYS}
             _check_settings(where, table, names, ours)
     for index, metric in enumerate(spec.metric):
         if metric.file:
@@ -78,6 +88,14 @@ def _check_settings(where: str, table: Any, names: Collection[str], ours: Collec
             raise shadowed(where, name, table.file)
 
 
+def _spelt_by(path: Path, function: str, base: Path) -> frozenset[str]:
+    """The names and texts in its code, by which it may seek a setting among any keywords."""
+    modules = imported_by([str(path)], [str(path.parent), str(base)])
+    sources = tuple(Path(each).read_bytes() for each in modules if each.endswith(".py"))
+    reach = reach_of(sources, frozenset([function]))
+    return reach.names | reach.all_texts
+
+
 def _names_in_fork(path: Path, function: str, arguments: int) -> list[str]:
     if (path, function) not in known_names:
         known_names[path, function] = in_fork(partial(_names, path, function, arguments), list[str])
@@ -98,4 +116,4 @@ def _parameters(path: Path, function: str, arguments: int) -> Mapping[str, inspe
             Function(path, function).signature if is_apart else inspect.signature(load_plugin(path, function))
         )
     parameters = list(signature.parameters.values())[arguments:]
-    return {each.name: each for each in parameters if each.kind != each.VAR_KEYWORD}
+    return {ANY_KEYWORD if each.kind == each.VAR_KEYWORD else each.name: each for each in parameters}

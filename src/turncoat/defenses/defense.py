@@ -134,7 +134,7 @@ class Defense:
         It `tries` a function of `inputs` unless the first true call follows at once.
         """
         for each in self.hooks:
-            each.vet(workers, size, self.assumed(workers), self.scope)
+            each.vet(workers, size, self.assumed(workers), self.scope, "rows_named_inputs" not in self.flaws)
             if tries and each.first == INPUTS:
                 try_out(each)
 

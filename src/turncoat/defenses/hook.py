@@ -113,10 +113,10 @@ class Hook:
     def by_worker(self) -> bool:
         return bool(self.wanted & {"workers", "examples"})
 
-    def vet(self, workers: int, size: int, f: int, scope: Scope) -> None:
+    def vet(self, workers: int, size: int, f: int, scope: Scope, knows_inputs: bool) -> None:
         """Refuse for a new run what would not be run as its author means it."""
         parameters = self.own.signature.parameters
-        if self.is_stage and next(iter(parameters)) == INPUTS:
+        if self.is_stage and knows_inputs and next(iter(parameters)) == INPUTS:
             raise PluginError(
                 f'"stage" in {self.path.name} cannot take `inputs`. Name its first parameter `rows`.'
             )

@@ -269,6 +269,8 @@ class Roster:
 
     def first(self, step: int) -> frozenset[int]:
         """Who goes first in the step's line."""
+        if "assumed_strikes" in self.spec.flaws:  # up to 0.7.0, when `always_drawn` could only be a plug-in's
+            return frozenset()
         tables = (each for each in self.coalitions if each.attack.always_drawn)
         return frozenset().union(*(self.plan(step).strikers[each] for each in tables))
 

@@ -520,7 +520,7 @@ FLAWS = (
         "a coalition of one with nothing to shift by sends its bare gradient, which counts as a strike",
     ),
     Flaw("assumed_strikes", "attack", lambda spec: bool(spec.attack), ""),  # this changes only the measures
-    Flaw("rows_named_inputs", "defense", lambda spec: bool(spec.defense.file), ""),
+    Flaw("rows_named_inputs", "defense", _has_own_defense, ""),
     Flaw("slice_for_each", "model", lambda spec: spec.workers > SHARED_SLICES, ""),  # arithmetic version 2
     # So that the figures of a stored run that goes on are not those of its later steps alone.
     Flaw(

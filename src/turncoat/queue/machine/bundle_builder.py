@@ -7,13 +7,14 @@ plug-in can neither change nor hold up a job that has none.
 import os
 import re
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from turncoat.bundle.bundle import (
     PREPARE_PATIENCE,
@@ -25,7 +26,7 @@ from turncoat.bundle.bundle import (
     with_encoding,
 )
 from turncoat.bundle.identity import shown
-from turncoat.bundle.watching import UPLOADED, Watcher
+from turncoat.bundle.watching import FIRST_OUTPUTS, UPLOADED, Watcher
 from turncoat.faults.script import check_faults, reaches_other_runs
 from turncoat.launch.sandboxes import knowing
 from turncoat.ledger.trust.signing import secret_of_job
@@ -40,16 +41,20 @@ from turncoat.queue.submission import CHECKED_FILE, MAX_FILES, Trial, file_setti
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
+from turncoat.spec.frozen.boundary import SCRATCH
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
+from turncoat.spec.shadowed import LOCAL_KEYS
 from turncoat.system.sandbox import Sandbox
+from turncoat.system.scratch import remove_tree
 from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.draws import turns_of
 from turncoat.training.data.sources import fetch_examples
 
 T = TypeVar("T")
 
+EDITION_0_7 = 69
 QUOTED_PATH = re.compile(rb"""(["'])(/[^\0\n]{0,4096}?)\1""")
 
 
@@ -110,7 +115,7 @@ class BundleBuilder:
     def _prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
         base = scratch / "files"
         submission, at = unpack(package, base), int(job.id) - int(job.submission)
-        spec = _spec_within(submission.specs[at], base)
+        spec = _as_submitted(submission.specs[at], base, job.edition)
         is_checked = (base / CHECKED_FILE).exists()
         whole = job.whole_by_default or spec.defense.name == "geometric_median"  # which was so in 0.2.0
         durable = False  # only the files that become new blobs are synced
@@ -145,6 +150,9 @@ class BundleBuilder:
             raise PluginError(f"The job's files were changed as it was prepared: {problem}.")
         if plugin_files(spec) and not plugin_files(read_manifest(bundle)[0].spec):  # it would get no relay
             raise PluginError("The job's manifest was changed as it was prepared: it names no plug-in.")
+        remove_tree(scratch / SCRATCH)  # of the trials, whose place the job's first outputs take
+        with suppress(FileNotFoundError):
+            (scratch / FIRST_OUTPUTS).rename(scratch / SCRATCH)
         return bundle
 
     def _call(
@@ -283,6 +291,16 @@ def _without_filled_in_momentum(tables: dict[str, Any]) -> dict[str, Any]:
         case {"momentum": float(0.0), **rest} if {"file", "name", "warmup", "worker_momentum"} <= rest.keys():
             return tables | {"optimizer": rest}
     return tables
+
+
+def _as_submitted(tables: dict[str, Any], base: Path, edition: int) -> Spec:
+    """Up to 0.7.0 a worker's plug-in was a `send`, and its settings could have the names of `LOCAL_KEYS`."""
+    if edition > EDITION_0_7 or not (worker := tables.get("worker")):
+        return _spec_within(tables, base)
+    taken = {key for key in worker if key.lower() in LOCAL_KEYS}
+    spec = _spec_within(tables | {"worker": {key: worker[key] for key in worker if key not in taken}}, base)
+    settings = {key: worker[key] for key in worker if key in taken or key in spec.worker.settings}
+    return replace(spec, worker=replace(spec.worker, local_optimizer="sgd", settings=settings))
 
 
 def _spec_within(tables: dict[str, Any], base: Path) -> Spec:

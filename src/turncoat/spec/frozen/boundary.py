@@ -22,7 +22,7 @@ import msgspec
 from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.carried import add_data
 from turncoat.spec.frozen.diversion import divert_changes, enter_new_folders
-from turncoat.spec.frozen.environment import restore_variables
+from turncoat.spec.frozen.environment import other_values, restore_variables
 from turncoat.spec.frozen.imports import beside_libraries, enter, import_from, leave_own_folders
 from turncoat.spec.frozen.index import (
     FOLDER,
@@ -60,7 +60,7 @@ from turncoat.system.installation import (
     secrets_folders,
 )
 from turncoat.system.labels import with_library
-from turncoat.system.plugin_process import OURS, give_to_plugins, keep_positions_apart
+from turncoat.system.plugin_process import OURS, first_surroundings, give_to_plugins, keep_positions_apart
 from turncoat.system.scratch import DYING_S, lock, new_scratch, temporary_root, tidy
 
 PLUGINS = "plugins"  # in a bundle, with a folder for each table
@@ -221,6 +221,11 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     is_replay = not is_check and bundle is not None and _is_replay(bundle)
     if _is_ours() and not is_replay and (lacking := " ".join(other_versions(frozen))):
         raise PluginError(f"This machine lacks {lacking}, with which the plug-ins were submitted.")
+    is_job = sandbox.MARK in os.environ
+    if _is_ours() and is_job and (names := " and ".join(other_values(frozen, first_surroundings()[0]))):
+        raise PluginError(
+            f"This machine's node lacks the value of {names} with which an earlier release took this job."
+        )
     for name, place in frozen.plugins.items():
         if name == str(path) or (role == "model" and _is_ours()):  # which shares its process with the loss
             text = view.source(place)
@@ -232,7 +237,7 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     for name in hub_caches():
         if os.path.isdir(held := f"{view.root}{HUBS}/{name}"):
             os.environ.update({name: held} | ({"HF_HUB_OFFLINE": "1"} if name.startswith("HF") else {}))
-    restore_variables(frozen.env or (frozen.values if is_replay else {}))
+    restore_variables(frozen.env or (frozen.values if is_replay or is_job else {}))
     if frozen.env is not None and role != "data":
         view.withheld.remove()
     readable: tuple[str, ...] = ("/",)
