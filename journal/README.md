@@ -150,6 +150,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [queue-storage](queue-storage.md) | Where do the queue and its files live? |
 | [job-logs](job-logs.md) | What is a resume for a job that outlives its schedulers, and how do they all log the same? |
 | [saved-logs](saved-logs.md) | Whose copy of a running job's logs is the true one? |
+| [job-outputs](job-outputs.md) | How do a job's outputs arrive, or get missed? |
 | [job-files](job-files.md) | When may a job's file be removed, and when is it trusted? |
 | [deleting-in-the-queue](deleting-in-the-queue.md) | What does the queue delete or overwrite, and why is each safe? |
 | [retries-in-the-queue](retries-in-the-queue.md) | Does every retry of the queue, the server and the keepers end, hand its work on, or show its cause? |

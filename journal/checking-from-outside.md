@@ -324,7 +324,7 @@ The hidden stalls were the main job's, whose steps took 3 to 6 s, and a node wai
 | Found | Since |
 | --- | --- |
 | **A keeper's return cost the other two their quorum for 8 s.** It had lost power without a reset. Removing its old member held etcd's leader for 4 s, until the stream to it failed. Both sound keepers then restarted their etcd, 2 s after the leader was back | Open. It came again in the last run, for 3 s |
-| `delete` leaves the hosts' logs for a day, and the manual said "all that it stored" | The manual says so, and the rule allows it |
+| `delete` leaves the hosts' logs for a day, and the manual said "all that it stored" | The rule was eased for a release. [They now go too](bugs/delete-leaves-outputs.md), and it is as strict as before |
 | The checker took a stand-in for the home of a worker whose job had started during a fault | Such a start counts as a change of machines |
 | The checker recalled a cancelled job before it had closed, which made one of the 13 above. It also asked for the view and the files of one that never started | It waits, and expects those refusals |
 
