@@ -60,9 +60,12 @@ def test_a_node_must_have_each_variable_that_it_had_then():
     assert other_values(frozen, {}) == ["FOLDER", "SCALE"]
 
 
-@pytest.mark.parametrize("lookup", ["given.get('proximal', 0)", "SimpleNamespace(**{'PROXIMAL'.lower(): 0} | given).proximal"])
+@pytest.mark.parametrize(
+    "lookup", ["given.get('proximal', 0)", "0 * (given and Named(**given).proximal or 0)"]
+)
 def test_a_new_run_is_refused_if_send_seeks_such_a_key_among_any_keywords(tmp_path, lookup):
-    source = f"from types import SimpleNamespace\ndef send(g, slots, **given):\n    return g + {lookup}\n"
+    source = "from types import SimpleNamespace as Named\n"
+    source += f"def send(gradient, slots, **given):\n    return gradient + {lookup}\n"
     (tmp_path / "own.py").write_text(source)
     with pytest.raises(SpecError, match=r"worker\.proximal.*would not reach"):
         check_spec(
