@@ -69,3 +69,5 @@ def test_a_job_goes_on_through_five_keepers_to_three_others(tmp_path):
         lab.admin.cancel(job)
         last = read_steps(fetched := lab.admin.fetch(job, tmp_path / "out"))[-1]
         assert Run(fetched).verify([1, last.step])
+        lab.admin.delete(job)  # the first scheduler was one of the first keepers
+        eventually(lambda: not list(lab.out.glob("machines/*/node/live/*")))

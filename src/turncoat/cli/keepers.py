@@ -42,10 +42,14 @@ def keys(
 def _answering(cluster_file: Path) -> list[int]:
     """Its own keepers. At the ports of a stopped copy, those of its original may answer."""
     from turncoat.ledger.cluster import load_cluster
+    from turncoat.ledger.known_keepers import ask_around
     from turncoat.ledger.local.local_disks import why_down
     from turncoat.ledger.replication.health import survey
 
-    return [] if why_down(cluster := load_cluster(cluster_file)) else list(survey(cluster))
+    if why_down(cluster := load_cluster(cluster_file)):
+        return []
+    ask_around(cluster)
+    return list(survey(cluster))
 
 
 def _generate_keys(cluster_file: Path) -> None:
@@ -64,7 +68,7 @@ def keepers(cluster_file: ClusterFile) -> None:
     from turncoat.ledger.replication.health import problems_now
     from turncoat.queue.files.readiness import file_problems
 
-    cluster = load_cluster(cluster_file)
+    listed = (cluster := load_cluster(cluster_file)).keepers
     problems = problems_now(
         cluster,
         partial(file_problems, cluster),
@@ -73,7 +77,13 @@ def keepers(cluster_file: ClusterFile) -> None:
     for keeper, problem in problems.items():
         machine = cluster.machines[keeper]
         print(f"keeper {keeper}  {machine.address}:{machine.port}  {problem or 'ready'}")
-    if any(problems.values()):
+    if is_outdated := listed != (wanted := cluster.keeper_set.wanted):
+        print(
+            f"{cluster_file} has the keepers {listed}, and the cluster {wanted}. "
+            "Copy the newest file, or give `turncoat set-keepers` again.",
+            file=sys.stderr,
+        )
+    if is_outdated or any(problems.values()):
         raise typer.Exit(EXIT_FAILED)
 
 
@@ -84,12 +94,14 @@ def replace_keeper(
     port: Annotated[int | None, typer.Option(help="Its first port, if that differs.")] = None,
 ) -> None:
     """Give the place of a keeper that is gone for good to a new machine."""
-    from turncoat.ledger.cluster import load_cluster, replace_machine
+    from turncoat.ledger.cluster import load_cluster, read_machines, replace_machine
     from turncoat.ledger.errors import ClusterError
+    from turncoat.ledger.known_keepers import ask_around
 
-    cluster = load_cluster(cluster_file)
-    if machine not in cluster.keepers:
-        raise ClusterError(f"MACHINE must be one of the keepers {cluster.keepers}, not {machine}")
+    listed = (cluster := load_cluster(cluster_file)).keepers
+    ask_around(cluster)
+    if machine not in {*listed, *cluster.all_keepers} or machine >= len(read_machines(cluster.path)):
+        raise ClusterError(f"MACHINE must be one of the keepers {listed}, not {machine}")
     if len(cluster.keepers) == 1:
         raise ClusterError("this cluster has one keeper, so no other holds a copy to restore it from")
     if machine in _answering(cluster_file):
@@ -107,12 +119,15 @@ def set_keepers(
     cluster_file: ClusterFile,
     machines: Annotated[list[int], typer.Argument(metavar="MACHINE...", help="All keepers from now on.")],
 ) -> None:
-    """Go from three keepers to five, or from five to three of them, while jobs run."""
+    """Go from three keepers to five, or from five to three of them, while jobs run.
+
+    It can be repeated. To call off a change that has not ended, name the keepers from before it.
+    """
     from turncoat.ledger.cluster import load_cluster
     from turncoat.queue import keeper_change
 
     keeper_change.set_keepers(load_cluster(cluster_file), machines)
-    print(f"Rewrote {cluster_file}. Copy it to every machine now; none needs a restart.")
+    print(f"Rewrote {cluster_file}. Copy it to every machine; none needs a restart.")
     print(f"`turncoat keepers {cluster_file}` says when the change is done.")
 
 

@@ -1,7 +1,7 @@
 """A run's ledger, as its hosts see it. Every call blocks, and any thread may make it.
 
 A step's files go to the keepers first. One etcd transaction then moves the head, provided that the
-head, the epoch and the incarnations of the keepers that acknowledged are as the leader knew them.
+head, the epoch, the keepers and the incarnations of those that acknowledged are as the leader knew them.
 Each transaction here is safe to repeat, and recognises its own earlier success.
 """
 
@@ -24,6 +24,7 @@ from turncoat.ledger.files.items import Commit, Item, StepFiles
 from turncoat.ledger.keyspace import (
     COMMITS_KEPT,
     ELECTIONS_KEPT,
+    KEEPER_LIST,
     Election,
     Head,
     Resumes,
@@ -204,6 +205,7 @@ class Ledger:
             *self._leading(epoch),
             etcd.value_is(keys.head, pack(Head(step - 1, previous))),
             *still_incarnate(acks),
+            etcd.value_is(KEEPER_LIST, pack(self._cluster.keepers)),
         ]
         clock = self._clock
         now, leads_s = (clock.now(), clock.leads_s()) if clock else (time.time(), self._stored_leads_s)

@@ -1,15 +1,16 @@
 """The cluster file: which machines there are, where they listen, and which of them are keepers.
 
-A machine's number is its place in the file. Its keys lie in `keys/`, beside the file.
+A machine's number is its place in the file. Its keys lie in `keys/`, beside the file. Once a cluster has
+started, etcd says who the keepers are: see `known_keepers`.
 """
 
 import contextlib
 import socket
+import threading
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
-from itertools import takewhile
 from pathlib import Path
 from random import SystemRandom
 from typing import Annotated, Any, Literal
@@ -35,10 +36,21 @@ FIXED_PORTS = 4
 PORTS_PER_MACHINE = 36
 LOCAL_PORTS = range(10_000, 32_700, PORTS_PER_MACHINE)  # below those that Linux gives to outgoing connections
 TIME_WAIT_S = 70  # a minute, and the kernel ends it a few seconds late
+_editing = threading.RLock()  # the machines of any `Cluster`
+
+Address = Annotated[
+    str,
+    Meta(
+        pattern=r"^[A-Za-z0-9][A-Za-z0-9.-]*\Z",
+        max_length=253,
+        description="an IPv4 address without a port, or a name of up to 253 letters, digits, dots and "
+        "hyphens, in quotes",
+    ),
+]
 
 
 class Machine(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    address: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9.-]*\Z", max_length=253)] = LOOPBACK
+    address: Address = LOOPBACK
     port: Annotated[int, Meta(ge=1024, le=65536 - PORTS_PER_MACHINE)] = 7400  # the first of its ports
     keeper: bool = False
     cores: Annotated[float, Meta(gt=0, le=4096)] = 1.0  # its capacity
@@ -93,6 +105,34 @@ class _File(Struct, forbid_unknown_fields=True):
     format: Literal[1] = 1
 
 
+class KeeperSet(Struct, frozen=True):
+    """Who the keepers are, and how far a change of them has come: see `quorum.change`."""
+
+    keepers: list[int]  # a commit needs a majority of these
+    joining: list[int] = []
+    leaving: list[int] = []
+    version: int = 0  # etcd's first is 1, and 0 is the word of a cluster file
+    machines: list[Machine] = []  # after a change, up to the last of these, for whoever has a shorter file
+    first_count: int = 0  # of keepers before the first such change, for jobs that do not name theirs
+
+    @property
+    def wanted(self) -> list[int]:
+        return sorted({*self.keepers, *self.joining})
+
+    @property
+    def everyone(self) -> list[int]:
+        return sorted({*self.keepers, *self.joining, *self.leaving})
+
+    @property
+    def is_changing(self) -> bool:
+        return bool(self.joining or self.leaving)
+
+
+@dataclass
+class Learned:
+    keeper_set: KeeperSet | None = None
+
+
 @dataclass(frozen=True)
 class Cluster:
     path: Path
@@ -103,6 +143,7 @@ class Cluster:
     relay: str = ""  # in place of those: the name of the socket that leads to etcd
     removed: list[int] = field(default_factory=list)  # as a node has read them from etcd
     dropped: list[int] = field(default_factory=list)  # of those, the ones that merely stayed silent
+    learned: Learned = field(default_factory=Learned, compare=False, repr=False)
 
     @property
     def members(self) -> list[int]:
@@ -111,6 +152,15 @@ class Cluster:
     @property
     def keepers(self) -> list[int]:
         return [index for index, machine in enumerate(self.machines) if machine.keeper]
+
+    @property
+    def keeper_set(self) -> KeeperSet:
+        return self.learned.keeper_set or KeeperSet(self.keepers)
+
+    @property
+    def all_keepers(self) -> list[int]:
+        """With those that are joining or leaving. They hold files and may vote, but acknowledge nothing."""
+        return self.keeper_set.everyone
 
     @property
     def former_keepers(self) -> list[int]:
@@ -153,31 +203,56 @@ class Cluster:
         first = keepers.index(machine) if machine in keepers else (machine or 0) % len(keepers)
         return keepers[first:] + keepers[:first]
 
+    def holders_from(self, machine: int | None) -> list[int]:
+        """Likewise, and then those that are joining or leaving."""
+        keepers = self.keepers_from(machine)
+        return keepers + [each for each in self.all_keepers if each not in keepers]
+
     def current(self, index: int) -> Machine:
         """A machine as the file has it now, so that running processes find a replaced keeper."""
-        return self.reread().machines[index]
+        if index >= len(self.machines):
+            self.take_in_added()
+        if index >= len(machines := self.as_in_file()):
+            raise OSError(f"{self.path} lacks machine {index}")
+        return machines[index]
 
-    def reread(self) -> "Cluster":
+    def as_in_file(self) -> list[Machine]:
         """The same machines, each as the file has it now, if it can be read."""
         with contextlib.suppress(ClusterError, OSError):
             listed = _machines_while(self.path, self.path.read_bytes())[: len(self.machines)]
             listed = [old if old.joined else new for new, old in zip(listed, self.machines, strict=False)]
-            return replace(self, machines=listed + self.machines[len(listed) :])
-        return self
+            return listed + self.machines[len(listed) :]
+        return self.machines[:]
+
+    def reread(self) -> "Cluster":
+        """A copy with those machines. The file has no say about keepers that etcd has named."""
+        known, listed = self.learned.keeper_set, self.as_in_file()
+        machines = with_keepers(listed, known.keepers) if known else listed
+        return replace(self, machines=machines, learned=Learned(known))
 
     def take_in(self, listed: Sequence[Machine]) -> None:
-        """Add those of a longer list, and put any that has joined in its place."""
-        for index, machine in enumerate(listed):
-            if machine.joined or index >= len(self.machines):
-                self.machines[index : index + 1] = [machine]
+        """Add those of a longer list, and put any that has joined in its place. None is a keeper by that."""
+        with _editing:
+            for index, machine in enumerate(listed):
+                if machine.joined or index >= len(self.machines):
+                    self.machines[index : index + 1] = with_keepers([machine], ())
 
     def take_in_added(self) -> None:
-        """Add the machines with which the file now ends, for all that share this object. None is a keeper."""
+        """Add the machines with which the file now ends, for all that share this object."""
         with contextlib.suppress(ClusterError, OSError):
             known = self.machines[:]
-            added = _machines_while(self.path, self.path.read_bytes())[len(known) :]
-            if added := list(takewhile(lambda machine: not machine.keeper, added)):
+            if added := _machines_while(self.path, self.path.read_bytes())[len(known) :]:
                 self.take_in(known + added)
+
+    def follow(self, known: KeeperSet) -> None:
+        """From now on these are the keepers, for all that share this object."""
+        with _editing:
+            self.take_in_added()
+            self.take_in([*self.machines, *known.machines[len(self.machines) :]])
+            if (last := max(known.everyone)) >= len(self.machines):
+                raise ClusterError(f"machine {last} is a keeper, and {self.path} lacks it. Copy the new file")
+            self.machines[:] = with_keepers(self.machines, known.keepers)
+            self.learned.keeper_set = known
 
 
 def with_keepers(machines: Sequence[Machine], keepers: Sequence[int]) -> list[Machine]:

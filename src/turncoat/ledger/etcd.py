@@ -190,16 +190,29 @@ class Etcd:
     def __init__(
         self, cluster: Cluster, machine: int | None = None, only: bool = False, urgent: bool = False
     ) -> None:
-        self.ask_from_now(cluster, machine, only, urgent)
+        self._cluster, self._machine, self._only, self._urgent = cluster, machine, only, urgent
+        self._learned, self._asked = cluster.learned.keeper_set, self._to_ask()
+        self._way = self._open()
 
-    def ask_from_now(
-        self, cluster: Cluster, machine: int | None, only: bool = False, urgent: bool = False
-    ) -> None:
-        """The keepers that the cluster has at present."""
-        keepers = cluster.keepers_from(machine)
-        crowd = 1 if urgent or machine is None or machine in keepers else len(cluster.machines)
+    @property
+    def _gateway(self) -> Relayed | Gateway:
+        """To the keepers that the cluster has at present."""
+        if (learned := self._cluster.learned.keeper_set) is not self._learned:
+            if (asked := self._to_ask()) != self._asked:
+                self._asked, before = asked, self._way
+                self._way = self._open()
+                before.close()
+            self._learned = learned
+        return self._way
+
+    def _to_ask(self) -> list[int]:
+        machine = self._machine
+        return [machine] if self._only and machine is not None else self._cluster.keepers_from(machine)
+
+    def _open(self) -> Relayed | Gateway:
+        cluster, is_few = self._cluster, self._urgent or self._machine in (None, *self._asked)
         way = Relayed if cluster.relay else Gateway
-        self._gateway: Relayed | Gateway = way(cluster, keepers[:1] if only else keepers, crowd)
+        return way(cluster, self._asked, 1 if is_few else len(cluster.machines))
 
     def txn(
         self,
@@ -308,7 +321,7 @@ class Etcd:
         self._call("maintenance/transfer-leadership", {"targetID": member.id}, dict, TIMEOUT_S, False)
 
     def close(self) -> None:
-        self._gateway.close()
+        self._way.close()
 
     def _call(
         self,
@@ -319,13 +332,13 @@ class Etcd:
         repeatable: bool,
         on_sending: Callable[[], object] = lambda: None,
     ) -> T:
-        if isinstance(self._gateway, Relayed):
-            return read_reply(kind, self._gateway.call(path, request, timeout_s, repeatable))
+        if isinstance(gateway := self._gateway, Relayed):
+            return read_reply(kind, gateway.call(path, request, timeout_s, repeatable))
         replies: list[T] = []
 
         def decode(body: bytes) -> None:
             replies.append(read_reply(kind, body))
 
         body = msgspec.json.encode(request)
-        self._gateway.call(f"/v3/{path}", body, timeout_s, repeatable, decode, on_sending)
+        gateway.call(f"/v3/{path}", body, timeout_s, repeatable, decode, on_sending)
         return replies[0]

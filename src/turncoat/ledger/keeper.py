@@ -21,6 +21,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from turncoat.ledger import known_keepers
 from turncoat.ledger.cluster import Cluster, load_cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Etcd
@@ -67,6 +68,11 @@ class Keeper:
     def __init__(self, cluster: Cluster, index: int, folder: Path) -> None:
         self._cluster, self._index, self._folder = cluster, index, folder
         self._owner = DiskOwner(cluster, index, folder)
+        if index not in cluster.all_keepers and not self._owner.has_served:  # which may be needed yet
+            known_keepers.ask_around(cluster)
+            if index not in cluster.all_keepers:
+                raise ClusterError(f"machine {index} is not one of the keepers {cluster.keepers}")
+        self._heard = 0, time.monotonic()  # a version of the `KeeperSet`, and a moment after it was stored
         self._server = KeeperServer(cluster, index)
         self._etcd = Etcd(cluster, index)
         self._peers = Keepers(cluster, index, others_only=True)
@@ -178,7 +184,8 @@ class Keeper:
         )
 
     def _others_go_on(self) -> bool:
-        return sum(r.ready for r in self._peers.reports(self._peers.order).values()) >= self._cluster.majority
+        reports = self._peers.reports(self._peers.order)
+        return sum(each.ready for each in reports.values()) > len(self._cluster.all_keepers) // 2
 
     def _handle(self, request: Request, payload: memoryview) -> tuple[KeeperReply, bytes]:
         data: bytes | None = None
@@ -283,11 +290,14 @@ class Keeper:
             require_disk(self._folder, 0)
         except OSError as error:
             reason = error.strerror or reason
+        if (heard := self._heard)[0] != (version := self._cluster.keeper_set.version):
+            heard = self._heard = version, time.monotonic()
         votes = self._membership.is_serving and not self._membership.is_silent
         return replace(
             report,
             ready=votes and bool(self._incarnation) and not self._stopping.is_set(),
             restoring=self._replicas.behind,
+            whole_at=version if self._replicas.holds_all_before(heard[1]) else 0,
             cluster_file=str(self._cluster.path.resolve()),
             finishing=self._is_finishing,
             reason=reason,
@@ -316,8 +326,6 @@ def main() -> None:
     return_freed_memory()
     try:
         cluster, folder = load_cluster(options.cluster), options.folder.absolute()
-        if options.machine not in cluster.keepers:
-            raise ClusterError(f"machine {options.machine} is not one of the keepers {cluster.keepers}")
         make_folder(folder / "keeper")
         with lock_folder(folder / "keeper"):
             Keeper(cluster, options.machine, folder).run(lambda: bool(signals), options.room == "keep")

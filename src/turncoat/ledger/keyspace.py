@@ -30,6 +30,7 @@ T = TypeVar("T")
 ROOT = "ledger/1/"  # the number is the version of this layout
 HEADS, KEEPERS = f"{ROOT}heads/", f"{ROOT}keepers/"
 KEEPER_LIST = f"{KEEPERS}all"  # the numbers of the machines that are keepers
+KEEPER_CHANGE = f"{KEEPERS}change"  # the rest of the `KeeperSet`, once they have changed
 COMMITS_KEPT = 32  # for each run; a keeper whose log is further behind reads another keeper's
 ELECTIONS_KEPT = 64  # for each run; a stall can have one every 1.5 s
 MAX_UNLOGGED = COMMITS_KEPT // 2  # a keeper acknowledges no step further ahead of its own log

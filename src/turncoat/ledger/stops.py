@@ -27,9 +27,10 @@ def mark_stopped(client: Etcd, keeper: int, runs: Sequence[str]) -> None:
 
 def come_back(cluster: Cluster, client: Etcd, keeper: int) -> None:
     """Raises `Unavailable`, and is then to be repeated."""
-    found = client.read_surely(*(etcd.get(stop_key(each)) for each in cluster.keepers)).found
+    found = client.read_surely(*(etcd.get(stop_key(each)) for each in {keeper, *cluster.keepers})).found
     entries = {entry.key: entry for each in found for entry in each.entries}
-    marks = [entry for entry in entries.values() if entry.value != pack(None)]
+    counted = (entries.get(stop_key(each)) for each in cluster.keepers)
+    marks = [entry for entry in counted if entry and entry.value != pack(None)]
     if len(marks) >= cluster.majority:
         unchanged = [etcd.revision_is(entry.key, entry.mod_revision) for entry in marks]
         for run in sorted({run for entry in marks for run in unpack(entry, list[str])}):

@@ -1,25 +1,23 @@
-"""Going from three keepers to five, or back, while jobs run.
+"""Carries out a change of keepers, whose steps `ledger.quorum.change` decides.
 
-One transaction names the new keepers. Every node hears of it with the roster, and restarts its hosts, which
-from then on commit on a majority of those. One set holds the other, so any majority of the new keepers still
-has each committed step: three of five take in one of the three.
-
-Keepers read the cluster file, so each node's `KeeperTender` waits until that has been copied. New keepers
-then join as empty ones do, and former ones stop and are taken out of etcd. Last, those that stay restart, one
-at a time and only while all others are ready.
+`set-keepers` only says where to go. The keepers' nodes take every further step, and each node starts or stops
+its own keeper. None of that reads a cluster file, or keeps anything that a restart would lose.
 """
 
+import math
+import time
 from collections.abc import Collection
 from contextlib import closing, suppress
 
 from msgspec.structs import replace
 
 from turncoat.launch.machine import Machine
-from turncoat.ledger import etcd
-from turncoat.ledger.cluster import Cluster, read_machines, with_keepers, write_machines
-from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.keyspace import KEEPER_LIST, pack, unpack
+from turncoat.ledger import etcd, known_keepers
+from turncoat.ledger.cluster import Cluster, KeeperSet, read_machines, with_keepers, write_machines
+from turncoat.ledger.errors import ClusterError, Unavailable
+from turncoat.ledger.etcd import Etcd, Member
+from turncoat.ledger.local.local_disks import why_down
+from turncoat.ledger.quorum import change
 from turncoat.ledger.quorum.member import check_etcd, keeper_named
 from turncoat.ledger.replication import identity
 from turncoat.ledger.replication.health import NOT_FOLLOWED, problem_of, survey
@@ -28,45 +26,79 @@ from turncoat.queue.files.readiness import NO_MACHINE, file_problems
 from turncoat.queue.job import Health
 from turncoat.queue.kept import HEALTH, decode, encode
 from turncoat.queue.roster import ROSTER, read_roster
+from turncoat.queue.scheduling.retention import handing_over
+from turncoat.queue.table import FENCE
 from turncoat.system.files import remove_folder
 from turncoat.system.release import RELEASE
 
-COUNTS = {3, 5}
+ASK_AROUND_EVERY_S = 3.0
 
 
 def set_keepers(cluster: Cluster, numbers: Collection[int]) -> None:
-    """Has the cluster change, and rewrites its file. Safe to repeat."""
-    before, wanted = cluster.keepers, sorted(set(numbers))
-    fewer, more = sorted((set(before), set(wanted)), key=len)
-    if {len(fewer), len(more)} != COUNTS or not fewer < more:
-        raise ClusterError(f"the keepers are {before}. Name those and two more, or three of five")
-    if more - set(range(len(cluster.machines))):
-        raise ClusterError(f"a keeper must be in {cluster.path}, which has {len(cluster.machines)} machines")
+    """Rewrites the cluster's file, and has the change begin. Safe to interrupt and to repeat."""
+    wanted, listed = sorted(set(numbers)), read_machines(cluster.path)
+    is_listed = wanted == [number for number, each in enumerate(listed) if each.keeper]
+    if len(wanted) not in change.COUNTS:
+        raise change.wrong_goal(cluster.keeper_set)
+    if set(wanted) - set(range(len(listed))):
+        raise ClusterError(f"a keeper must be in {cluster.path}, which has {len(listed)} machines")
+    is_up = not why_down(cluster) and known_keepers.find_out(cluster)
+    is_new = change.heading_for(known := cluster.keeper_set, wanted) != known
+    if is_listed and not (is_new or known.version > 1 or cluster.former_keepers):
+        raise change.wrong_goal(known)
+    if not is_up:
+        raise ClusterError("nothing was changed, since the keepers do not answer. Start the cluster first")
     with closing(Etcd(cluster)) as store:
-        while (entry := store.get(KEEPER_LIST)) is None or unpack(entry, list[int]) != wanted:
-            if entry is None or unpack(entry, list[int]) != before:
-                raise ClusterError(f"{cluster.path} is out of date. Copy that of a keeper")
-            roster, unchanged = read_roster(store)
-            joined = (number for number, machine in enumerate(roster.machines) if machine.joined)
-            if unfit := {*roster.removed, *joined}.intersection(wanted):
-                raise ClusterError(f"machine {min(unfit)} was removed, or came with --join")
-            _require_ready(cluster, store, wanted)
-            writes = [
-                etcd.put(KEEPER_LIST, pack(wanted)),
-                etcd.put(ROSTER, encode(replace(roster, keepers=wanted))),
-            ]
-            store.write([unchanged, etcd.revision_is(KEEPER_LIST, entry.mod_revision)], writes)
-    machines = [replace(each, was_keeper=each.keeper) for each in cluster.machines]
-    write_machines(cluster.path, with_keepers(machines, wanted))
+        try:
+            if is_new and not known.is_changing:
+                _require_ready(cluster, store, wanted)
+            if not is_listed:  # first, since a file that is ahead misleads nobody
+                _rewrite(cluster, wanted)
+            while (step := change.heading_for(known := _learn_surely(cluster, store), wanted)) != known:
+                machines, count = (
+                    cluster.machines[: step.everyone[-1] + 1],
+                    known.first_count or len(known.keepers),
+                )
+                _store(cluster, store, known, replace(step, machines=machines, first_count=count))
+        except Unavailable as error:
+            raise ClusterError(f"the change may not have begun: {error}. Give the command again") from error
+
+
+def _rewrite(cluster: Cluster, wanted: list[int]) -> None:
+    machines = [replace(each, was_keeper=each.keeper) for each in read_machines(cluster.path)]
+    try:
+        write_machines(cluster.path, with_keepers(machines, wanted))
+    except OSError as error:
+        raise ClusterError(
+            f"nothing was changed, since {cluster.path} cannot be written: {error.strerror}"
+        ) from error
+
+
+def _learn_surely(cluster: Cluster, store: Etcd) -> KeeperSet:
+    return known_keepers.learn(cluster, store, store.read_surely(*known_keepers.READS).found)
+
+
+def _store(cluster: Cluster, store: Etcd, before: KeeperSet, after: KeeperSet) -> None:
+    """Every node hears of it by the roster. The fence voids what only earlier keepers have acknowledged."""
+    roster, unchanged = read_roster(store)
+    when, writes = known_keepers.storing(after)
+    if after.keepers != before.keepers:
+        also_when, also = handing_over(cluster, store, after.keepers)
+        when, writes = when + also_when, writes + also
+    store.write([*when, unchanged], [*writes, etcd.put(ROSTER, encode(roster)), etcd.put(FENCE, b"")])
 
 
 def _require_ready(cluster: Cluster, store: Etcd, wanted: list[int]) -> None:
+    (roster := read_roster(store)[0]).apply(cluster)
+    joined = (number for number, machine in enumerate(roster.machines) if machine.joined)
+    if unfit := {*roster.removed, *joined}.intersection(wanted):
+        raise ClusterError(f"machine {min(unfit)} was removed, or came with --join")
     reports, staying = survey(cluster), [keeper for keeper in wanted if keeper in cluster.keepers]
     problems = {keeper: problem_of(reports.get(keeper), with_copies=True) for keeper in staying}
     for keeper in staying:
         if not problems[keeper] and reports[keeper].keepers != cluster.keepers:
             problems[keeper] = NOT_FOLLOWED
-    for machine in wanted:
+    for machine in {*wanted, *reports}:
         problems[machine] = problems.get(machine) or _problem_of_node(cluster, store, machine)
     problems |= {} if any(problems.values()) else file_problems(cluster, staying)
     if said := "; ".join(f"machine {k}: {problem}" for k, problem in sorted(problems.items()) if problem):
@@ -81,48 +113,68 @@ def _problem_of_node(cluster: Cluster, store: Etcd, machine: int) -> str:
 
 
 class KeeperTender:
-    """Makes one machine's keeper follow a change. `cluster` has the keepers that etcd names."""
+    """One node's part. `cluster` follows etcd with each reading of the queue."""
 
     def __init__(self, cluster: Cluster, machine: Machine, store: Etcd) -> None:
         self._cluster, self._machine, self._store = cluster, machine, store
-        self._asked = cluster.keepers
-        # A former keeper's node may have been down meanwhile.
-        self._followed = None if cluster.machines[machine.index].was_keeper else cluster.keepers
-        self.problem = ""
+        self._memory = known_keepers.Memory(cluster, machine.folder / known_keepers.OF_NODE)
+        self._asked_at = -math.inf
 
-    def tick(self) -> None:
-        cluster, machine, keepers = self._cluster, self._machine, self._cluster.keepers
-        if keepers != self._asked:
-            self._store.ask_from_now(cluster, machine.index)
-            self._asked = keepers
-        if keepers == self._followed:
+    def tick(self, is_in_touch: bool) -> None:
+        cluster, machine = self._cluster, self._machine
+        if not is_in_touch and time.monotonic() - self._asked_at > ASK_AROUND_EVERY_S:
+            known_keepers.ask_around(cluster)
+            self._asked_at = time.monotonic()
+        self._memory.keep()
+        if machine.index in cluster.all_keepers:
+            self._start()
+            if is_in_touch:
+                self._take_step()
+        elif machine.has_keeper or any((machine.folder / name).exists() for name in ("etcd", identity.FILE)):
+            if is_in_touch:
+                self._retire()
+            else:
+                self._start()  # the others may not know yet that it has left, and wait for it
+
+    def _start(self) -> None:
+        if not self._machine.has_keeper:
+            check_etcd(len(self._cluster.keepers), [self._machine.folder])
+            self._machine.start_keeper()
+
+    def _take_step(self) -> None:
+        cluster, members = self._cluster, self._store.members()
+        if not (
+            cluster.keeper_set.is_changing or change.surplus(cluster.keeper_set, members, cluster.machines)
+        ):
             return
-        if machine.index not in keepers:
-            machine.drop_keeper()
+        known, reports = (
+            _learn_surely(cluster, self._store),
+            survey(cluster),
+        )  # later, so that it knows them all
+        if member := change.member_to_remove(known, members, cluster.machines, reports):
+            self._relieve(member, [each for each in members if keeper_named(each.name) in known.keepers])
+            self._store.remove(member)
+        elif (last := change.completed(known, members, cluster.machines, reports)) and not any(
+            file_problems(cluster, known.wanted).values()
+        ):
+            _store(cluster, self._store, known, last)
+
+    def _relieve(self, member: Member, heirs: list[Member]) -> None:
+        """If it leads etcd, its removal would hold up every write until the next election."""
+        if (keeper := keeper_named(member.name)) in self._cluster.keeper_set.leaving:
+            with suppress(Unavailable), closing(Etcd(self._cluster, keeper, only=True)) as own:
+                if (voters := [each for each in heirs if not each.is_learner]) and own.leads():
+                    own.hand_over(voters[0])
+
+    def _retire(self) -> None:
+        """Its member has left before it stops, and it has stopped before its disk is touched."""
+        cluster, machine = self._cluster, self._machine
+        is_member = any(keeper_named(each.name) == machine.index for each in self._store.members())
+        known = _learn_surely(cluster, self._store)
+        if is_member or machine.index in known.everyone or not change.is_remembered(known, survey(cluster)):
+            return
+        if machine.has_keeper:
+            machine.drop_keeper()  # and the next tick looks again
+        else:
             remove_folder(machine.folder / "etcd")  # first, since it too says whose the disk is
             (machine.folder / identity.FILE).unlink(missing_ok=True)
-        if [number for number, each in enumerate(read_machines(cluster.path)) if each.keeper] != keepers:
-            self.problem = f"machine {machine.index} waits for the cluster file with the keepers {keepers}"
-            return
-        self.problem = ""
-        if machine.index not in keepers or self._has_followed(keepers):
-            self._followed = keepers
-
-    def _has_followed(self, keepers: list[int]) -> bool:
-        machine = self._machine
-        if not machine.has_keeper:
-            check_etcd(len(keepers), [machine.folder])
-            machine.start_keeper()
-            return True
-        if machine.index not in (reports := survey(self._cluster)):
-            return False
-        outdated = [keeper for keeper in keepers if keeper in reports and reports[keeper].keepers != keepers]
-        if machine.index not in outdated:
-            return True
-        if machine.index == outdated[0] and all(k in reports and reports[k].ready for k in keepers):
-            if former := [each for each in self._store.members() if keeper_named(each.name) not in keepers]:
-                self._store.remove(former[0])
-            else:
-                machine.drop_keeper()
-                machine.start_keeper()
-        return False

@@ -8,7 +8,7 @@ from turncoat.queue.table import QueueTable
 
 def remove_machine(cluster: Cluster, table: QueueTable, number: int, by: Grant | None) -> None:
     machines = _machines_with(cluster, number)
-    if number in cluster.keepers:
+    if number in cluster.all_keepers:
         raise BadRequest(
             f"machine {number} is a keeper. `turncoat replace-keeper` gives its place to another machine, "
             "and `turncoat set-keepers` takes two of five away"
@@ -18,7 +18,7 @@ def remove_machine(cluster: Cluster, table: QueueTable, number: int, by: Grant |
 
 def restore_machine(cluster: Cluster, table: QueueTable, number: int, by: Grant | None) -> None:
     machines = _machines_with(cluster, number)
-    for keeper in set(cluster.keepers) - {number}:
+    for keeper in set(cluster.all_keepers) - {number}:
         if machines[keeper].shares_ports_with(machines[number]):
             raise BadRequest(f"keeper {keeper} now has the address and ports of machine {number}")
     table.change_roster(lambda roster: roster.with_restored(number), by)

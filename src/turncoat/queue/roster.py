@@ -2,6 +2,7 @@
 
 The cluster file has the first machines, and no node writes it. What has changed since lies under one key of
 etcd, which every node reads with the queue. Jobs name their machines, so no number is ever given to another.
+Each step of a change of keepers writes it too, which makes every node read those anew.
 """
 
 from collections.abc import Callable, Sequence
@@ -10,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from turncoat.ledger import etcd
-from turncoat.ledger.cluster import MAX_MACHINES, Cluster, Machine, check_next_machine, with_keepers
+from turncoat.ledger.cluster import MAX_MACHINES, Cluster, Machine, check_next_machine
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import Condition, Etcd
 from turncoat.queue.job import FORMAT, Health
@@ -26,12 +27,9 @@ class MachineRoster(Struct, frozen=True):
     dropped: frozenset[int] = (
         frozenset()
     )  # of those, the ones that stayed silent, and may return by themselves
-    keepers: list[int] = []  # if they have changed
 
     def apply(self, cluster: Cluster) -> None:
         cluster.take_in(self.machines)
-        if self.keepers:
-            cluster.machines[:] = with_keepers(cluster.machines, self.keepers)
         cluster.dropped[:], cluster.removed[:] = sorted(self.dropped), sorted(self.removed)
 
     def without(self, number: int, known: Sequence[Machine]) -> "MachineRoster":

@@ -429,6 +429,8 @@ class QueueTable:
 
     def _fence(self) -> Condition:
         entry = self._etcd.get(FENCE)
+        if entry and entry.mod_revision > self._now_revision:  # the keepers may have changed with it
+            self.refresh(healths=False)
         return etcd.revision_is(FENCE, entry.mod_revision if entry else 0)
 
     def _swap(

@@ -22,6 +22,7 @@ from turncoat.launch.machine import Machine
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.gateway import FEW_CLIENTS
+from turncoat.ledger.known_keepers import learn
 from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.queue.failures import Failures
 from turncoat.queue.files.job_files import JobFiles
@@ -68,7 +69,7 @@ class NodeDaemon:
         self._machine = machine
         self._index = machine.index
         self._is_in_crowd = not self._keeper and len(cluster.machines) > FEW_CLIENTS
-        store = OwnEtcd(cluster, self._index, owner)
+        self._store = store = OwnEtcd(cluster, self._index, owner)
         self._retention = Retention(cluster, store, self._index, keep_days)
         self._table = QueueTable(
             store, (self._index, cluster.machines[self._index].replaced), self._on_roster
@@ -173,6 +174,8 @@ class NodeDaemon:
         if self._keeper and not self._stopping.is_set():
             with self._failures.noted("scheduling"):
                 self._scheduler.tick()
+        elif not self._keeper:
+            self._job_actions.score_only([])  # it may have been the scheduler
         if not self._stopping.is_set():
             self._hosts.tick()
 
@@ -189,6 +192,7 @@ class NodeDaemon:
                     "Take this one out of the cluster file, and start it with --join"
                 )
         roster.apply(self._cluster)
+        learn(self._cluster, self._store)
 
     def _mind_disk(self) -> None:
         """Jobs go on without a machine whose disk does not work, as without any that is paused.
@@ -199,9 +203,8 @@ class NodeDaemon:
         self._machine.set_hosts_aside(bool(self._fitness.disk_problem) or self._is_in_the_way)
 
     def _tend_keeper(self) -> None:
-        if self._has_read.is_set():
-            self._is_in_crowd &= not self._keeper
-            self._tender.tick()
+        self._is_in_crowd &= self._index not in self._cluster.all_keepers
+        self._tender.tick(self._table.in_touch)
 
     def _retain(self) -> None:
         if self._has_read.is_set():
@@ -239,7 +242,7 @@ class NodeDaemon:
         disk = shutil.disk_usage(self._machine.folder)
         free_bytes = 0 if self._fitness.is_full else disk.free // keepers
         waiting = why_waiting(self._table, self._index)
-        problems = [waiting, self._tender.problem, self._machine.keeper_trouble(), self._fitness.problem]
+        problems = [waiting, self._machine.keeper_trouble(), self._fitness.problem]
         problems += [f"on machine {self._index}, {failure}" for failure in self._failures.lasting()]
         if free_bytes < DISK_RESERVE_BYTES:
             problems.append(f"the disk of machine {self._index} is full, or nearly")

@@ -30,6 +30,7 @@ from turncoat.ledger.cluster import (
 )
 from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Etcd
+from turncoat.ledger.known_keepers import ask_around
 from turncoat.ledger.local.local_disks import disk_of, has_disks, is_in_use
 from turncoat.ledger.local.moving import DYING_S, refresh_local_cluster
 from turncoat.ledger.local.torn import StoppedCluster
@@ -165,9 +166,11 @@ def _stays_removed(cluster: Cluster, machine: int, stop: threading.Event, code: 
         return False
     with closing(Etcd(cluster)) as store:
         while not stop.wait(ROSTER_EVERY_S):
-            with suppress(Unavailable):
+            try:
                 if machine not in read_roster(store)[0].removed:
                     return False
+            except Unavailable:
+                ask_around(cluster)  # the keepers may have changed
     return True
 
 

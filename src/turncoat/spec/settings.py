@@ -114,7 +114,7 @@ def describe(kind: inspect.Type) -> str:
     """What a type accepts, in words."""
     match kind:
         case inspect.Metadata():
-            return describe(kind.type)
+            return (kind.extra_json_schema or {}).get("description") or describe(kind.type)
         case inspect.UnionType():
             return " or ".join(describe(one) for one in kind.types if not isinstance(one, inspect.NoneType))
         case inspect.LiteralType():

@@ -16,6 +16,13 @@ def disk_of(cluster_file: Path, machine: int) -> Path:
     return cluster_file.parent / "machines" / str(machine)
 
 
+def keepers_here(cluster_file: Path, machines: Sequence[Machine]) -> list[int]:
+    """With any that a change of keepers has not let go yet."""
+    return [
+        k for k, each in enumerate(machines) if each.keeper or (disk_of(cluster_file, k) / "etcd").is_dir()
+    ]
+
+
 def has_disks(cluster_file: Path, machines: Sequence[Machine]) -> bool:
     """Whether all machines are this computer, and most keepers have used their disk here."""
     used = [(disk_of(cluster_file, k) / "keeper").is_dir() for k, each in enumerate(machines) if each.keeper]

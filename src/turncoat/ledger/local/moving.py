@@ -23,7 +23,7 @@ from turncoat.ledger.cluster import (
     write_machines,
 )
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.local.local_disks import disk_of
+from turncoat.ledger.local.local_disks import disk_of, keepers_here
 from turncoat.ledger.network.messages import Report
 from turncoat.ledger.quorum.alone import abandon_move, move_alone
 from turncoat.ledger.quorum.plan import plan_restart
@@ -43,7 +43,7 @@ def refresh_local_cluster(path: Path, claims: Claims | None = None) -> None:
     """
     machines = read_machines(path)
     with contextlib.ExitStack() as stack:
-        for keeper in (index for index, machine in enumerate(machines) if machine.keeper):
+        for keeper in keepers_here(path, machines):
             if (folder := disk_of(path, keeper) / "keeper").is_dir():
                 stack.enter_context(lock_folder(folder))
                 abandon_move(disk_of(path, keeper) / "etcd")
@@ -53,7 +53,7 @@ def refresh_local_cluster(path: Path, claims: Claims | None = None) -> None:
 def _refresh(path: Path, machines: list[Machine], claims: Claims) -> None:
     moving, deadline = path.with_name(MOVING_NAME), time.monotonic() + DYING_S
     own = [port for m in machines for port in (m.keeper_port, m.etcd_port, m.http_port)]
-    peers = [machine.peer_port for machine in machines if machine.keeper]
+    peers = [machines[keeper].peer_port for keeper in keepers_here(path, machines)]
     is_first = not moving.exists() and claims.take(map(port_claim, own + peers))
     stays = claims.take(map(port_claim, own)) and all(_comes_free(port, deadline) for port in own)
     if not (is_first and all(_comes_free(port, deadline) for port in peers)):
@@ -96,7 +96,7 @@ def _comes_free(port: int, deadline: float) -> bool:
 
 def _best_disk(path: Path, machines: list[Machine]) -> tuple[int, Disk] | None:
     """None if the cluster has never started."""
-    keepers = [index for index, machine in enumerate(machines) if machine.keeper]
+    keepers = keepers_here(path, machines)
     disks = {keeper: usable(read_disk(disk_of(path, keeper) / "etcd"), len(keepers)) for keeper in keepers}
     plan = plan_restart({keeper: Report(role="waiting", disk=disk) for keeper, disk in disks.items()})
     if not plan.start:

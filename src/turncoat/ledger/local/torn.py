@@ -16,15 +16,15 @@ from turncoat.ledger.files.items import Item, outline_of
 from turncoat.ledger.files.store import store_folder
 from turncoat.ledger.files.store_reader import StoreReader, read_label
 from turncoat.ledger.keyspace import COMMITS_KEPT, HEADS, Head, Tombstone, unpack_head
-from turncoat.ledger.local.local_disks import disk_of
+from turncoat.ledger.local.local_disks import disk_of, keepers_here
 from turncoat.ledger.quorum.database import read_database
 from turncoat.ledger.quorum.wal import logged_puts
 
 
 class StoppedCluster:
     def __init__(self, cluster_file: Path) -> None:
-        machines = enumerate(read_machines(cluster_file))
-        self._disks = [disk_of(cluster_file, index) for index, machine in machines if machine.keeper]
+        keepers = keepers_here(cluster_file, read_machines(cluster_file))
+        self._disks = [disk_of(cluster_file, keeper) for keeper in keepers]
         self._heads: dict[str, list[Head | Tombstone]] = defaultdict(list)  # any that etcd may come up with
         for disk in self._disks:
             with contextlib.suppress(OSError, ValueError):

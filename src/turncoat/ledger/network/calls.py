@@ -1,7 +1,7 @@
 """Calling keepers, over channels that stay open."""
 
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -38,11 +38,15 @@ class Keepers:
     """Thread-safe. Every request is safe to repeat."""
 
     def __init__(self, cluster: Cluster, machine: int | None = None, others_only: bool = False) -> None:
-        self._cluster = cluster
-        self.order = [k for k in cluster.keepers_from(machine) if not (others_only and k == machine)]
-        self._idle: dict[int, deque[Channel]] = {keeper: deque() for keeper in cluster.keepers}
-        self._suspect_until = dict.fromkeys(cluster.keepers, 0.0)
+        self._cluster, self._machine, self._left_out = cluster, machine, machine if others_only else None
+        self._idle: dict[int, deque[Channel]] = defaultdict(deque)
+        self._suspect_until: dict[int, float] = defaultdict(float)
         self._speeds = Speeds()
+
+    @property
+    def order(self) -> list[int]:
+        """All that hold files at present."""
+        return [keeper for keeper in self._cluster.holders_from(self._machine) if keeper != self._left_out]
 
     def call(
         self,
@@ -82,10 +86,13 @@ class Keepers:
             raise Unavailable(f"keeper {keeper}: {reply.error}")
         return reply, payload
 
-    def answers(self, request: Request, problems: dict[int, str]) -> Iterator[tuple[KeeperReply, Any]]:
+    def answers(
+        self, request: Request, problems: dict[int, str], among: Sequence[int] = ()
+    ) -> Iterator[tuple[KeeperReply, Any]]:
         """Ask one keeper after another, and then with more patience those that failed or were too slow."""
         now, speed = time.monotonic(), self._speeds.bytes_per_s
-        remaining = sorted(self.order, key=lambda k: (max(now, self._suspect_until[k]), -speed(k)))
+        asked = [keeper for keeper in self.order if not among or keeper in among]
+        remaining = sorted(asked, key=lambda k: (max(now, self._suspect_until[k]), -speed(k)))
         for is_hasty in (True, False):
             for keeper in list(remaining) if is_hasty else sorted(remaining, key=speed, reverse=True):
                 others = {other: self._wait_s(other) for other in remaining if is_hasty and other != keeper}
@@ -138,7 +145,7 @@ class Keepers:
             return {k: report for k, report in zip(keepers, pool.map(ask, keepers), strict=True) if report}
 
     def close(self) -> None:
-        for channels in self._idle.values():
+        for channels in list(self._idle.values()):
             while channels:
                 channels.pop().close()
 

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from turncoat.ledger.cluster import KeeperSet
 from turncoat.ledger.files.items import Commit, Item
 from turncoat.ledger.network.packed_aggregate import Packing
 from turncoat.ledger.quorum.wal import Disk
@@ -155,6 +156,8 @@ class Report(Struct, frozen=True, kw_only=True):
     has_stores: bool = False  # or any other sign that it has served
     replaced: dict[int, int] = {}  # how often each keeper was, by its file; itself, by the one it began with
     keepers: list[int] = []  # as it knows them
+    keeper_set: KeeperSet | None = None  # as its disk remembers it
+    whole_at: int = 0  # it holds every step that was committed before this version of the `KeeperSet`
     cluster_file: str = ""
     sees_quorum: bool = False  # etcd has answered it just now
     is_full: bool = False  # its disk

@@ -69,7 +69,7 @@ class Inspector:
 
     def compare(self, members: Collection[Member], own: Entries) -> Verdict:
         """Those of these voters that answer."""
-        keepers = [k for member in members if (k := keeper_named(member.name)) in self._cluster.keepers]
+        keepers = [k for member in members if (k := keeper_named(member.name)) in self._cluster.all_keepers]
         read = partial(_read_copy, self._cluster, self._etcd.read(get(UNUSED_KEY)).revision)
         with ThreadPoolExecutor(max(1, len(keepers))) as pool:
             copies = zip(keepers, pool.map(read, keepers), strict=True)

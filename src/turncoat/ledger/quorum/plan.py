@@ -11,13 +11,16 @@ of those loses its disk, the other goes on alone until the rest have joined it.
 A disk that was written at another address would dial the old ones, where its original may run. It never
 starts as it is: the highest log moves `alone`.
 
-Four of five may start without the fifth: see journal/keeper-identity.md.
+Four of five may start without the fifth: see journal/keeper-identity.md. While the keepers change, one
+that is joining or leaving need not answer if it has no vote, or is the fourth of four voters: any two
+majorities of four share two disks, so one of them may be old.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from itertools import combinations
 from typing import NamedTuple
 
+from turncoat.ledger.cluster import KeeperSet
 from turncoat.ledger.network.messages import Report
 from turncoat.ledger.quorum.wal import Disk
 
@@ -43,6 +46,17 @@ def displaced(reports: Mapping[int, Report]) -> list[int]:
         for keeper, own in reports.items()
         if any(other.replaced.get(keeper, 0) > own.replaced.get(keeper, 0) for other in reports.values())
     ]
+
+
+def awaited(known: KeeperSet, reports: Mapping[int, Report]) -> Collection[int]:
+    """Those that do not answer, and that a plan must allow for."""
+    missing = set(known.everyone).difference(reports)
+    disks = [each.disk for each in reports.values() if each.disk and each.disk.has_history]
+    if disks and missing.isdisjoint(known.keepers):
+        voters = max(disks, key=lambda disk: (disk.commit, disk.rank)).voters
+        if len(voters - {disk.member for disk in disks}) <= (len(voters) == 4):
+            return ()
+    return missing
 
 
 def plan_restart(reports: Mapping[int, Report], missing: int = 0) -> RestartPlan:

@@ -9,6 +9,7 @@ A keeper that starts cannot know whether its disk is current, so it waits with e
   once that etcd has run again, so a `Start` that arrives late does nothing.
 - A keeper that saw its own voter die, and finds the same folder there, knows that its disk is
   current. It restarts in place, as often as needed, if the others have no quorum without it.
+- One that is leaving, or has left, never joins (see `change`).
 """
 
 import contextlib
@@ -21,13 +22,15 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from turncoat.ledger import known_keepers
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.etcd import Etcd, Member, put, version_is
-from turncoat.ledger.keyspace import KEEPER_LIST, check_place, pack, replaced_error, replaced_key
+from turncoat.ledger.etcd import Etcd, Member, get, put, version_is
+from turncoat.ledger.keyspace import check_place, pack, replaced_error, replaced_key
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import SILENT_MEMBER, Disown, Report, Role, Start
 from turncoat.ledger.quorum.alone import abandon_move, move_alone
+from turncoat.ledger.quorum.change import is_remembered
 from turncoat.ledger.quorum.comparing import Inspector
 from turncoat.ledger.quorum.database import read_database
 from turncoat.ledger.quorum.member import MemberProcess, keeper_named, member_name
@@ -69,6 +72,7 @@ class EtcdMembership:
     ) -> None:
         self._cluster, self._keeper, self._folder, self._has_stores = cluster, keeper, folder, has_stores
         self._owner, self.inspector = owner, Inspector(cluster, keeper)
+        self._memory = known_keepers.Memory(cluster, folder / known_keepers.OF_KEEPER)
         self._compared_at = -math.inf
         self._url = cluster.machines[keeper].peer_url
         self._etcd = Etcd(cluster, keeper)
@@ -125,6 +129,7 @@ class EtcdMembership:
                 has_stores=waiting and (self._has_stores() or self._owner.has_served),
                 replaced=self._replaced(),
                 keepers=self._cluster.keepers,
+                keeper_set=self._memory.kept,
                 sees_quorum=time.monotonic() - self._answered_at < 2 * WATCH_EVERY_S,
                 reason=f"etcd fails to start ({self._last_words}); see {self.process.log_path}"
                 if self._failed_starts
@@ -135,7 +140,11 @@ class EtcdMembership:
         """Shut out any machine that this one replaces. Raises `ClusterError` if the place is not its own."""
         self._owner.confirm(self._etcd, timeout_s)
         key, mine = replaced_key(self._keeper), self._cluster.machines[self._keeper].replaced
-        entry = (client or self._etcd).get(key, timeout_s)
+        place, *listed = (
+            (client or self._etcd).read(get(key), *known_keepers.READS, timeout_s=timeout_s).found
+        )
+        known_keepers.learn(self._cluster, self._etcd, listed)
+        entry = next(iter(place.entries), None)
         version, highest = entry.version if entry else 0, check_place(self._keeper, mine, entry)
         if highest < mine and not self._etcd.txn([version_is(key, version)], [put(key, pack(mine))]).has_won:
             raise Unavailable("another machine claims this keeper's place")
@@ -196,6 +205,7 @@ class EtcdMembership:
 
     def _tick(self) -> None:
         self.process.trim_log()
+        self._memory.keep()
         with self._lock:
             self._note_exit()
             role, ticket = self.role, self._ticket
@@ -224,8 +234,9 @@ class EtcdMembership:
             self._wait()
 
     def _has_quorum(self) -> bool:
-        reports = self._keepers.reports(self._cluster.keepers) if self.role == "waiting" else {}
-        if len(reports) == len(self._cluster.keepers) and all(r.role == "waiting" for r in reports.values()):
+        keepers = self._cluster.all_keepers
+        reports = self._keepers.reports(keepers) if self.role == "waiting" else {}
+        if len(reports) == len(keepers) and all(r.role == "waiting" for r in reports.values()):
             return False  # no need to wait for a timeout
         for client in (self._own_etcd, self._etcd) if self.is_serving else (self._etcd,):
             with contextlib.suppress(Unavailable):
@@ -257,15 +268,16 @@ class EtcdMembership:
 
     def _join(self, ticket: bytes) -> None:
         self.process.require_fit(self._etcd.cluster_version(), "the running cluster")
-        self._owner.check_keepers(
-            self._etcd.get(KEEPER_LIST)
-        )  # or it would remove those that it does not know
+        if not self._may_join():
+            time.sleep(PROBE_S)
+            return
         if time.monotonic() - self._compared_at > COMPARED_S:
             self._require_sound_others()
         members = self._etcd.members()
+        wanted = known_keepers.learn(self._cluster, self._etcd).wanted  # second, so that it knows them all
         mine = list(filter(self._is_mine, members))
-        others_vote = sum(not member.is_learner for member in members if member not in mine)
-        if others_vote < len(self._cluster.keepers) - 1 and self._must_give_way(members, mine):
+        voting = {keeper_named(member.name) for member in members if not member.is_learner}
+        if not voting >= set(wanted) - {self._keeper} and self._must_give_way(members, mine):
             return
         with self._lock:
             if ticket != self._ticket:
@@ -282,14 +294,21 @@ class EtcdMembership:
                 self.process.wipe()
                 self._start("learner", peers | {member_name(self._keeper): self._url})
 
+    def _may_join(self) -> bool:
+        known = self._cluster.keeper_set
+        if self._keeper in known.joining:
+            return is_remembered(known, self._keepers.reports(known.keepers))
+        return self._keeper in known.keepers
+
     def _is_mine(self, member: Member) -> bool:
         """Or nobody's: up to 0.4.0 a machine that was no keeper any more kept its vote."""
-        others = {None, *self._cluster.keepers} - {self._keeper}
+        others = {None, *self._cluster.all_keepers} - {self._keeper}
         return self._url in member.peer_urls or keeper_named(member.name) not in others
 
     def _require_sound_others(self) -> None:
         """A damaged member is stopped. If that ends the quorum, this keeper's disk can still start."""
         members = self._etcd.members()
+        known_keepers.learn(self._cluster, self._etcd)
         voters = [member for member in members if not member.is_learner and not self._is_mine(member)]
         verdict = self.inspector.compare(voters, {})
         if verdict.dispute and self._disk:
@@ -348,15 +367,18 @@ class EtcdMembership:
                 log.info("etcd starts again on its own disk, as the others have no quorum without it")
                 self._start("voter")
                 return
-        keepers = self._cluster.keepers
+        known_keepers.recall(self._cluster, self._folder)  # its node may have heard more
+        keepers = self._cluster.all_keepers
         reports = self._keepers.reports(keepers)
+        if known_keepers.hear(self._cluster, reports.values()):
+            return
         if self._keeper in displaced(reports):  # or it would go on halting the others
             raise replaced_error(self._keeper)
         missing = [str(keeper) for keeper in keepers if keeper not in reports]
         running = sum(report.role != "waiting" for report in reports.values())
         if missing:
             self._explain(f"etcd has no quorum; waiting for keeper {', '.join(missing)}")
-            if self._may_go_on_without(reports) and running < self._cluster.majority:
+            if self._may_go_on_without(reports) and running <= len(keepers) // 2:
                 if plan := restart_all(self._cluster, self._keepers, list(reports)):
                     log.info("%s", plan.reason or f"starting etcd on keepers {plan.start}")
                 self._patient_from = time.monotonic()
@@ -379,12 +401,14 @@ class EtcdMembership:
             self.reason = ""
 
     def _may_go_on_without(self, reports: dict[int, Report]) -> bool:
-        keepers = len(self._cluster.keepers)
+        known = self._cluster.keeper_set
+        count, keepers = len(known.everyone), [reports[k] for k in known.keepers if k in reports]
         return (
-            can_spare(keepers - len(reports), keepers)
+            (can_spare(count - len(reports), count) or len(keepers) == len(known.keepers))
             and self._keeper == min(reports)
             and time.monotonic() - max(self._patient_from, self._since) > MISSING_S
-            and all((each.disk or each.role == "voter") and not each.sees_quorum for each in reports.values())
+            and (known.is_changing or all(each.disk or each.role == "voter" for each in keepers))
+            and not any(each.sees_quorum for each in reports.values())
         )
 
     def _start(
@@ -407,9 +431,9 @@ class EtcdMembership:
         self._ticket = secrets.token_bytes(16)
 
     def _replaced(self) -> dict[int, int]:
-        listed = self._cluster.reread().machines
+        keepers, listed = self._cluster.all_keepers, self._cluster.as_in_file()
         own = self._cluster.machines[self._keeper].replaced
-        return {keeper: listed[keeper].replaced for keeper in self._cluster.keepers} | {self._keeper: own}
+        return {keeper: listed[keeper].replaced for keeper in keepers} | {self._keeper: own}
 
     def _is_full(self) -> bool:
         try:

@@ -8,10 +8,11 @@ import secrets
 from collections.abc import Sequence
 
 from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.known_keepers import hear
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import Halt, Start
 from turncoat.ledger.quorum.member import member_name
-from turncoat.ledger.quorum.plan import RestartPlan, plan_restart
+from turncoat.ledger.quorum.plan import RestartPlan, awaited, plan_restart
 
 START_S = 10.0
 
@@ -24,7 +25,9 @@ def restart_all(cluster: Cluster, keepers: Keepers, present: Sequence[int]) -> R
         first, second = halted.get(keeper), again.get(keeper)
         if not (first and second and first.ticket and first.ticket == second.ticket):
             return None
-    plan = plan_restart(again, len(cluster.keepers) - len(present))
+    if hear(cluster, again.values()):
+        return None
+    plan = plan_restart(again, len(awaited(cluster.keeper_set, again)))
     peers = {member_name(k): cluster.current(k).peer_url for k in cluster.keepers} if plan.is_new else {}
     token = secrets.token_hex(8) if plan.is_new else ""
     for keeper in plan.start:

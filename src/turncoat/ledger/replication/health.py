@@ -10,9 +10,11 @@ from typing import NamedTuple
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, NoQuorum, Unavailable
 from turncoat.ledger.etcd import UNUSED_KEY, Etcd, get
+from turncoat.ledger.known_keepers import find_out
 from turncoat.ledger.local.local_disks import why_down
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import SILENT_MEMBER, Report, Scrub
+from turncoat.ledger.quorum.change import machine_of, surplus
 from turncoat.ledger.replication.scrubbing import ScrubPosition
 
 SCRUB_S = 2.0  # in the first round, after which any problem is shown at once
@@ -35,7 +37,7 @@ class _Checked(NamedTuple):
 def survey(cluster: Cluster) -> dict[int, Report]:
     """The report of each keeper that answers within a second."""
     with contextlib.closing(Keepers(cluster)) as keepers:
-        return keepers.reports(cluster.keepers)
+        return keepers.reports(cluster.all_keepers)
 
 
 def problem_of(report: Report | None, with_copies: bool = False) -> str:
@@ -56,11 +58,17 @@ def problems_now(
 
     Only a keeper that has hashed every step during this call has no problem. That goes in rounds, in each
     of which all keepers report anew. `other_problems` is asked once, about those that have none so far.
-    `on_progress` gets the number of steps that the slowest has left.
+    `on_progress` gets the number of steps that the slowest has left. A machine that is joining or leaving,
+    or that etcd counts though it is no keeper, has a problem too. `cluster` gets the keepers that etcd names.
     """
     if down := why_down(cluster):
         return dict.fromkeys(cluster.keepers, f"{problem_of(None)}: {down}")
     began = time.monotonic()
+    if changing := _unfinished_change(cluster) if find_out(cluster) else {}:
+        reports = survey(cluster)
+        found = {k: problem_of(reports.get(k), with_copies=True) for k in cluster.keeper_set.wanted}
+        found |= {k: ": ".join(filter(None, [how, found.get(k)])) for k, how in changing.items()}
+        return {k: problem or "votes, and waits for the change" for k, problem in sorted(found.items())}
     checks = _round(cluster, dict.fromkeys(cluster.keepers, _Checked()), SCRUB_S)
     others = other_problems([keeper for keeper, each in checks.items() if not each.problem])
     checks |= {keeper: checks[keeper]._replace(problem=problem) for keeper, problem in others.items()}
@@ -79,6 +87,19 @@ def problems_now(
         keeper: each.problem or (UNHASHED.format(each.left) if each.left else "")
         for keeper, each in checks.items()
     }
+
+
+def _unfinished_change(cluster: Cluster) -> dict[int, str]:
+    known = cluster.keeper_set
+    try:
+        with contextlib.closing(Etcd(cluster)) as client:
+            strangers = surplus(known, client.members(), cluster.machines)
+    except Unavailable as error:
+        return dict.fromkeys(known.keepers, f"etcd's members are not known ({error})")
+    found = {
+        machine_of(each, cluster.machines) or 0: "is no keeper, but etcd counts it" for each in strangers
+    }
+    return found | dict.fromkeys(known.joining, "is joining") | dict.fromkeys(known.leaving, "is leaving")
 
 
 def _patience_s(spent_s: float) -> float:

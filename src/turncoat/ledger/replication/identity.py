@@ -12,12 +12,12 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from turncoat.ledger import etcd
+from turncoat.ledger import etcd, known_keepers
 from turncoat.ledger.checksums import with_checksum, without_checksum
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import Entry, Etcd
-from turncoat.ledger.keyspace import KEEPER_LIST, incarnation_key, pack, unpack
+from turncoat.ledger.keyspace import KEEPER_LIST, incarnation_key, pack
 from turncoat.ledger.quorum.database import Stored, read_database
 from turncoat.ledger.quorum.member import keeper_named
 from turncoat.ledger.quorum.wal import read_disk
@@ -38,23 +38,32 @@ class Identity(Struct, frozen=True, kw_only=True):
 
 
 class DiskOwner:
-    """For a machine that is to use `folder`. Raises `ClusterError` if that is plainly another's."""
+    """For a machine that is to use `folder`. Raises `ClusterError` if that is plainly another's.
+
+    The `cluster` gets the keepers that the disk remembers, and then those that etcd names.
+    """
 
     def __init__(self, cluster: Cluster, machine: int, folder: Path) -> None:
         self._cluster, self._machine, self._folder = cluster, machine, folder
         self._found = found = _read_identity(folder)
         self._cluster_id = ""  # once confirmed
-        if not found:
-            return
-        if found.machine not in (None, machine):
+        self._unchanged = None if cluster.former_keepers else cluster.keepers  # by a file without a change
+        if found and found.machine not in (None, machine):
             raise ClusterError(f"{folder} is the disk of keeper {found.machine}, not {machine}. {UNTOUCHED}")
-        sets = [each for each in (cluster.keepers, cluster.former_keepers) if machine in each]
-        if not sets or found.keepers not in (None, *sets):
+        known = known_keepers.remembered(cluster, folder) or known_keepers.in_database(folder)
+        may_differ = self._unchanged is None or (known and known.version > 1)
+        if (
+            found
+            and not may_differ
+            and not (machine in cluster.keepers and found.keepers in (None, cluster.keepers))
+        ):
             raise ClusterError(
                 f"{folder} is the disk of a keeper{f' among {found.keepers}' * bool(found.keepers)}, and "
                 f"{cluster.path} has the keepers {cluster.keepers}. {FIXED}. If the file is right, the "
                 f"folder is wrong. {UNTOUCHED}"
             )
+        if known:
+            known_keepers.take_if_later(cluster, known)
 
     @property
     def has_served(self) -> bool:
@@ -64,30 +73,29 @@ class DiskOwner:
         """Raises `ClusterError` unless the running cluster is this disk's, and knows all that it does."""
         if self._cluster_id:
             return
-        reads = etcd.get(KEEPER_LIST), etcd.get(incarnation_key(self._machine))
+        reads = etcd.get(incarnation_key(self._machine)), *known_keepers.READS
         result, found = client.read(*reads, timeout_s=timeout_s), self._found
         if found and found.cluster != result.cluster:
             raise ClusterError(f"{self._folder} is a disk of another cluster. {UNTOUCHED}")
-        if self._is_ahead(result.found[1].entries) and self._is_ahead(
-            client.read_surely(reads[1]).found[0].entries
+        if self._is_ahead(result.found[0].entries) and self._is_ahead(
+            client.read_surely(reads[0]).found[0].entries
         ):
             raise ClusterError(
                 f"{self._folder} has a history that the running keepers do not know: it is of a copy of this "
                 "cluster, or most of the others have old disks. In that case stop them at once, and give "
                 f"them their current disks. {UNTOUCHED}"
             )
-        self.check_keepers(next(iter(result.found[0].entries), None))
-        if not result.found[0].entries and self._machine in self._cluster.keepers:
-            write = etcd.put(KEEPER_LIST, pack(self._cluster.keepers))
-            client.txn([etcd.version_is(KEEPER_LIST, 0)], [write], repeatable=True, timeout_s=timeout_s)
-        self._cluster_id = result.cluster
-
-    def check_keepers(self, listed: Entry | None) -> None:
-        if listed and (keepers := unpack(listed, list[int])) != self._cluster.keepers:
+        if not (told := known_keepers.set_in(result.found[1:])):
+            if self._machine in self._cluster.keepers:
+                write = etcd.put(KEEPER_LIST, pack(self._cluster.keepers))
+                client.txn([etcd.version_is(KEEPER_LIST, 0)], [write], repeatable=True, timeout_s=timeout_s)
+        elif told.version == 1 and self._unchanged not in (None, told.keepers):
             raise ClusterError(
-                f"this cluster's keepers are {keepers}, and {self._cluster.path} has "
-                f"{self._cluster.keepers}. {FIXED}"
+                f"this cluster's keepers are {told.keepers}, and {self._cluster.path} has "
+                f"{self._unchanged}. {FIXED}"
             )
+        known_keepers.learn(self._cluster, client, result.found[1:])
+        self._cluster_id = result.cluster
 
     def raise_incarnation(self, client: Etcd, timeout_s: float = etcd.TIMEOUT_S) -> int:
         """Raise it past the value read, which a late repeat of the transaction cannot do again."""

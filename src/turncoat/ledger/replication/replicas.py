@@ -57,7 +57,7 @@ class Owed(NamedTuple):
 
 class Replicas:
     def __init__(self, cluster: Cluster, keeper: int, folder: Path) -> None:
-        self._cluster, self._folder = cluster, folder
+        self._cluster, self._keeper, self._folder = cluster, keeper, folder
         self._etcd = Etcd(cluster, keeper)
         self._peers = Keepers(cluster, keeper, others_only=True)
         self._deference = Deference(folder)
@@ -86,12 +86,17 @@ class Replicas:
     @property
     def behind(self) -> int:
         """Of how many runs it lacks files that it should have by now."""
-        due = time.monotonic() - LAG_S
-        late = [
-            any(head.since < due and not self._holds(run, head.step) for head in list(heads))
+        return self._lacking_since(time.monotonic() - LAG_S) + (not self._revision)
+
+    def holds_all_before(self, moment: float) -> bool:
+        """Every step that had committed by then."""
+        return self._swept_at > moment and not self._lacking_since(moment)
+
+    def _lacking_since(self, moment: float) -> int:
+        return sum(
+            any(head.since < moment and not self._holds(run, head.step) for head in list(heads))
             for run, heads in list(self._owed.items())
-        ]
-        return sum(late) + (not self._revision)
+        )
 
     @property
     def is_idle(self) -> bool:
@@ -408,10 +413,11 @@ class Replicas:
 
     def _release_commits(self, replica: Replica) -> None:
         """Delete an ended run's last commits from etcd, once a majority has them in its log."""
-        prefix, holders = RunKeys(replica.run).commits, 1
-        if not self._etcd.range(prefix):
+        prefix, known = RunKeys(replica.run).commits, self._cluster.keeper_set
+        if not self._etcd.range(prefix) or self._keeper not in known.keepers:
             return
-        for reply, _ in self._peers.answers(GetCommits(replica.run, replica.store.logged, 1, learn=True), {}):
+        holders, request = 1, GetCommits(replica.run, replica.store.logged, 1, learn=True)
+        for reply, _ in self._peers.answers(request, {}, known.keepers):
             holders += bool(reply.commits)
             if holders >= self._cluster.majority:
                 break

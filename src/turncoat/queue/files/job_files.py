@@ -71,7 +71,7 @@ class JobFiles:
 
     @property
     def _keeper(self) -> bool:
-        return self._cluster.machines[self._index].keeper
+        return self._index in self._cluster.all_keepers
 
     def share(self, names: Collection[str]) -> None:
         """Return once a majority of keepers has these blobs. The others go on receiving them.
@@ -80,8 +80,9 @@ class JobFiles:
         """
         if not all(map(self.blobs.keep, names)):
             raise NotNow("a file of the job was lost before it could be stored")
-        sends = [self._senders.submit(self._send, keeper, names) for keeper in self._peers.keepers()]
-        lacking, problems = self._cluster.majority - self._keeper, []
+        keepers = self._cluster.keeper_set.keepers
+        sends = [self._senders.submit(self._send, keeper, names) for keeper in self._peers.ordered(keepers)]
+        lacking, problems = len(keepers) // 2 + 1 - (self._index in keepers), []
         for send in as_completed(sends) if lacking else ():
             try:
                 send.result()
@@ -230,7 +231,7 @@ class JobFiles:
 
     def _get(self, names: Collection[str], plain: Sequence[int]) -> None:
         """From all at once, and then from one keeper at a time, since a damaged copy spoils the whole."""
-        lacking, keepers, problems = self._lacking(names), self._peers.keepers(), []
+        lacking, keepers, problems = self._lacking(names), self._peers.holders(), []
         for sources in [self._peers.ordered([*plain, *keepers]), *([keeper] for keeper in keepers)]:
             if not lacking:
                 return

@@ -39,6 +39,10 @@ class Peers:
         """The other keepers, in the order in which to ask them."""
         return self.ordered(self._cluster.keepers_from(self._index))
 
+    def holders(self) -> list[int]:
+        """Likewise, with those that are joining or leaving, which may be asked but never counted."""
+        return self.ordered(self._cluster.holders_from(self._index))
+
     def plain(self, count: int) -> list[int]:
         """The next machines after this one that are no keepers."""
         following = sorted({*self._cluster.members} - {self._index}, key=lambda m: (m < self._index, m))

@@ -45,7 +45,7 @@ class Upkeep:
 
     @property
     def _keeper(self) -> bool:
-        return self._cluster.machines[self._index].keeper
+        return self._index in self._cluster.all_keepers
 
     def restore_live(self) -> None:
         """Only keepers get a package. Others would await it from a machine that never saw it needed."""

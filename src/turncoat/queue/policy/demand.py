@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from turncoat.bundle.needs import estimate, packing_bytes
-from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.cluster import Cluster, KeeperSet
 from turncoat.protocol.record import quorum
 from turncoat.protocol.stalls import AWAITS_SCORER, CATCHING_UP, RECOVERING
 from turncoat.queue.job import Health, Job, Pace
@@ -195,7 +195,18 @@ def restart_s(job: Job) -> float:
     return START_S + START_STEPS * job.step_s + job.need.memory_bytes / RESTART_BYTES_PER_S
 
 
-def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) -> ScheduledJob:
+def need_of(job: Job, keepers: KeeperSet) -> Resources:
+    """With the disk of today's keepers, each of which holds a whole copy."""
+    need, count = job.need, len(keepers.keepers)
+    factor = count / (need.keepers or keepers.first_count or count)
+    return replace(
+        need, disk_bytes=factor * need.disk_bytes, bundle_bytes=factor * need.bundle_bytes, keepers=count
+    )
+
+
+def task_of(
+    job: Job, pace: Pace | None, machines: int, experience: Experience, keepers: KeeperSet | None = None
+) -> ScheduledJob:
     """In a cluster of so many `machines`. A job needs disk only for the steps that remain."""
     pace = pace or Pace()
     left = job.steps - max(job.step, pace.step)
@@ -209,11 +220,12 @@ def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) 
         silent_s = max(0.0, silent_s - SLOW_START_S)
     waits_briefly = any(wait in pace.reason for wait in (CATCHING_UP, RECOVERING, AWAITS_SCORER))
     is_resuming = pace.state == "starting" or waits_briefly
-    disk_bytes = job.need.disk_bytes - bool(job.bundle) * job.need.bundle_bytes
+    need = need_of(job, keepers) if keepers else job.need
+    disk_bytes = need.disk_bytes - bool(job.bundle) * need.bundle_bytes
     return ScheduledJob(
         job.id,
         job.owner,
-        replace(job.need, disk_bytes=disk_bytes * left / job.steps),
+        replace(need, disk_bytes=disk_bytes * left / job.steps),
         job.width or machines,
         remaining_s,
         restart_s(job),

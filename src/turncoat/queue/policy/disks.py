@@ -11,7 +11,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.queue.errors import BadRequest
 from turncoat.queue.job import Health, Job
 from turncoat.queue.machine.bundle_builder import Checked
-from turncoat.queue.policy.demand import DISK_RESERVE_BYTES, Demand, is_full
+from turncoat.queue.policy.demand import DISK_RESERVE_BYTES, Demand, is_full, need_of
 from turncoat.queue.policy.pool import most_without_disk
 from turncoat.spec import Spec
 
@@ -40,7 +40,9 @@ class Disks:
             if (health := healths.get(machine)) is None:
                 return float("inf")
             if machine in cluster.keepers:
-                lent = sum(job.need.disk_bytes for job in begun) / len(cluster.keepers)
+                lent = sum(need_of(job, cluster.keeper_set).disk_bytes for job in begun) / len(
+                    cluster.keepers
+                )
             else:
                 lent = sum(job.need.host_disk_bytes for job in begun if machine in job.machines)
             free = health.disk_bytes if is_full(health) else health.disk_free_bytes + lent
@@ -64,6 +66,7 @@ class Disks:
                     disk_bytes=keepers * disk.keeper,
                     host_disk_bytes=disk.host,
                     bundle_bytes=keepers * (4 * job.size + job.data_bytes),
+                    keepers=keepers,
                 )
                 return demand._replace(need=need)
         lacks = disk.keeper > self._keeper

@@ -59,7 +59,9 @@ class Outlook:
         leaving = [job for job in begun if job.phase == "paused" and job.id in hosted]
         experience = Experience(*table.jobs_and_last_id(), paces)
         cores = [machine.cores for machine in cluster.machines]
-        self._own_task = partial(task_of, machines=len(cores), experience=experience)
+        self._own_task = partial(
+            task_of, machines=len(cores), experience=experience, keepers=cluster.keeper_set
+        )
 
         def task(job: Job, pace: Pace | None) -> ScheduledJob:
             return with_borrowed(self._own_task(job, pace), cores)

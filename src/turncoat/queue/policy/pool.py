@@ -30,6 +30,7 @@ class Resources(Struct, frozen=True, array_like=True):
     host_disk_bytes: float = 0.0  # not over all, but on each of a job's machines that is no keeper
     bundle_bytes: float = 0.0  # the part of `disk_bytes` that is taken once the job is prepared
     gpus: bool = False  # whether it takes all those of its machines
+    keepers: int = 0  # how many there were when `disk_bytes` was summed. Jobs of 0.8.0 and before do not say
 
 
 class Scaling(Struct, frozen=True, array_like=True):

@@ -38,6 +38,7 @@ from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.files.outbox import Outbox
 from turncoat.queue.job import OUTCOMES, Job, Measure, Outcome, Pace, Speed
 from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.policy.demand import need_of
 from turncoat.queue.policy.disks import disk_of_job
 from turncoat.queue.policy.widths import TIMED_STEPS
 from turncoat.queue.scheduling.retention import latest_time
@@ -253,10 +254,11 @@ class JobActions:
             manifest = self._manifest(job)
             cluster, width = self._cluster, len(job.placed(len(self._cluster.machines)))
             disk = disk_of_job(manifest.spec, manifest.size, 0, cluster, width, memoryview(logged).nbytes)
-            disk_bytes = len(cluster.keepers) * (disk.keeper - 4 * manifest.size) + job.need.bundle_bytes
-            now = self._table.jobs.get(job.id, job)
-            need = replace(now.need, disk_bytes=disk_bytes)
-            if disk_bytes <= now.need.disk_bytes or self._table.change(now, need=need):
+            need = need_of(now := self._table.jobs.get(job.id, job), cluster.keeper_set)
+            disk_bytes = need.keepers * (disk.keeper - 4 * manifest.size) + need.bundle_bytes
+            if disk_bytes <= need.disk_bytes or self._table.change(
+                now, need=replace(need, disk_bytes=disk_bytes)
+            ):
                 self._weighed[job.run] = step
 
     def notice_end(self, job: Job) -> None:

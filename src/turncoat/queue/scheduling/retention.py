@@ -2,19 +2,20 @@
 
 The setting lies in etcd, so it outlasts restarts and holds whichever machines are up. It has what each
 machine was last told, and the longest counts: one stale command line cannot delete anything. Nor can a
-removal: that machine counts until every keeper has been told another value than it had.
+removal: that machine counts until every keeper has been told another value than it had. So does a
+former keeper. A new keeper that was told nothing takes over the setting.
 """
 
 import statistics
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 from msgspec import Struct
 
 from turncoat.ledger import etcd
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.etcd import Etcd
+from turncoat.ledger.etcd import Condition, Etcd, Operation
 from turncoat.queue.job import FORMAT, KEEP_DAYS, Health
 from turncoat.queue.scheduling.seen_time import Calendar
 from turncoat.queue.table import CALENDAR, QueueTable
@@ -28,17 +29,42 @@ class RetentionSetting(Struct, frozen=True):
     format: int
     told: dict[int, float]  # days, by machine. A keeper that is missing has KEEP_DAYS
     outvoted: dict[int, list[int]] = {}  # by keeper: the machines that were removed when its value changed
+    former: frozenset[int] = frozenset()  # keepers, which count as removed until they are told a new value
 
     def days(self, cluster: Cluster) -> float:
         told = dict.fromkeys(cluster.keepers, KEEP_DAYS) | self.told
-        void = set(cluster.removed).intersection(*(self.outvoted.get(k, ()) for k in cluster.keepers))
+        void = self._gone(cluster).intersection(*(self.outvoted.get(k, ()) for k in cluster.keepers))
         return max(days for machine, days in told.items() if machine not in void)
 
     def after(self, told: dict[int, float], cluster: Cluster) -> "RetentionSetting":
         changed = [k for k in cluster.keepers if k in told and told[k] != self.told.get(k)]
-        outvoted = {k: [m for m in removed if m in cluster.removed] for k, removed in self.outvoted.items()}
-        outvoted |= dict.fromkeys(changed, sorted(cluster.removed))
-        return RetentionSetting(FORMAT, self.told | told, outvoted)
+        former = self.former - {machine for machine, days in told.items() if days != self.told.get(machine)}
+        gone = {*cluster.removed, *former}
+        outvoted = {k: [m for m in removed if m in gone] for k, removed in self.outvoted.items()}
+        outvoted |= dict.fromkeys(changed, sorted(gone))
+        return RetentionSetting(FORMAT, self.told | told, outvoted, former)
+
+    def for_keepers(self, keepers: Sequence[int], cluster: Cluster) -> "RetentionSetting":
+        """As these take over from the cluster's. The days stay as they are."""
+        days, gone = self.days(cluster), self._gone(cluster)
+        before = dict.fromkeys(cluster.keepers, KEEP_DAYS) | self.told
+        told = {machine: each for machine, each in before.items() if machine not in gone or each <= days}
+        former = self.former.union(cluster.keepers).difference(keepers)
+        return RetentionSetting(FORMAT, dict.fromkeys(keepers, days) | told, {}, former)
+
+    def _gone(self, cluster: Cluster) -> set[int]:
+        return {*cluster.removed, *self.former}
+
+
+def handing_over(
+    cluster: Cluster, store: Etcd, keepers: Sequence[int]
+) -> tuple[list[Condition], list[Operation]]:
+    """The part of the transaction that makes these the keepers."""
+    entry = store.get(KEY)
+    writes = (
+        [etcd.put(KEY, msgspec.msgpack.encode(_decode(entry).for_keepers(keepers, cluster)))] if entry else []
+    )
+    return [etcd.revision_is(KEY, entry.mod_revision if entry else 0)], writes
 
 
 def keep_for(cluster: Cluster, store: Etcd, days: float) -> None:

@@ -138,15 +138,16 @@ class SupervisedScorer:
             relay = relay_for(spec, cluster.path, disk)
         except FormatError as error:
             raise OSError(str(error)) from error
-        permit = permit_for(cluster.reread(), job.run, show_cluster_file(cluster.path, disk), relay)
+        permit = permit_for(known := cluster.reread(), job.run, show_cluster_file(cluster.path, disk), relay)
         self.is_ready = True
         blobs = map(self._job_files.blobs.path, files.values())
         sandbox = for_a_job(cluster.path, disk, self._folder, job.edition, blobs)
+        needs_new_rules = watch_rules(cluster, sandbox, disk)
         return StartTerms(
             sandbox,
             msgspec.msgpack.encode(permit),
             spec.flaws,
-            are_outdated=watch_rules(cluster, sandbox, disk),
+            are_outdated=lambda: needs_new_rules() or cluster.keepers != known.keepers,
         )
 
     def _on_exit(self, code: int) -> bool:

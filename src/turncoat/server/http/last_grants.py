@@ -33,7 +33,11 @@ class LastGrants:
     def __init__(self, context: Context) -> None:
         self._table, self._peers = context.table, Peers(context.cluster, context.index)
         self._file = context.folder / FILE_NAME
-        self.is_keeper = context.cluster.machines[context.index].keeper
+        self._cluster, self._index = context.cluster, context.index
+
+    @property
+    def is_keeper(self) -> bool:
+        return self._cluster.machines[self._index].keeper
 
     async def of_a_keeper(self) -> dict[str, Grant]:
         """Or this node's own, if those are newer."""
@@ -41,6 +45,8 @@ class LastGrants:
         return max(self._read(), theirs, key=lambda each: each.revision).grants if theirs else {}
 
     def own(self) -> Grants | None:
+        if not self.is_keeper:
+            return None
         if self._table.kept.revision:
             return self._read()
         with suppress(OSError, msgspec.DecodeError):
@@ -48,9 +54,14 @@ class LastGrants:
         return None
 
     async def keep(self) -> None:
-        written = None
+        written: dict[str, Grant] | None = None
         while True:
-            if (read := self._read()).revision and read.grants != written:
+            if not self.is_keeper:
+                if self._table.kept.revision and written != {}:  # or it would be old when it is next needed
+                    with suppress(OSError):
+                        await asyncio.to_thread(self._file.unlink, missing_ok=True)
+                        written = {}
+            elif (read := self._read()).revision and read.grants != written:
                 with suppress(OSError):
                     await asyncio.to_thread(self._write, read)
                     written = read.grants
@@ -76,10 +87,9 @@ LAST_GRANTS = web.AppKey("last grants", LastGrants)
 
 async def keeping(app: web.Application) -> AsyncIterator[None]:
     last = app[LAST_GRANTS] = LastGrants(app[CONTEXT])
-    task = asyncio.create_task(last.keep()) if last.is_keeper else None
+    task = asyncio.create_task(last.keep())
     yield
-    if task:
-        task.cancel()
+    task.cancel()
 
 
 @routes.get("/peer/grants")

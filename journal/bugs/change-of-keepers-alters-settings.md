@@ -1,0 +1,9 @@
+# A change of keepers altered `--keep-days` and what jobs book of the disks
+
+- **Found by** model testers. From three to five, 7 days became 400. From five to three, a waiting job was said to need 5/3 of its disk and never started, and a former keeper's longer setting could not be shortened.
+- **Cause.** A keeper that was never told a value counted as 400 days. A job stored its disk as a sum over the keepers of its day.
+- **Fix.** The transaction that names the keepers also hands the setting over, with its days unchanged. A former keeper's value then counts like a removed machine's.
+  A job stores how many keepers it summed over, and is scaled when it is read. A job of an earlier release is taken to be of the keepers before this release's first change.
+- **Not mended.** A job that 0.8.0 accepted and then changed the keepers under keeps its wrong booking, since nothing says which it was. The 400 days that 0.8.0 has put in stay until they are set again.
+- **Formats.** One more field each in a job's `need` and in the setting.
+- **Test.** tests/service/test_new_keepers.py: 300 seeded changes leave the days alone.
