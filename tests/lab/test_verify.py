@@ -22,7 +22,8 @@ from turncoat.protocol.statements import Signed, Signer, Statement, hash_of, key
 from turncoat.results.files import write_status
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.seeds import derive
-from turncoat.verify.command import CannotReproduce, room_to_replay, sample_steps
+from turncoat.verify.command import CannotReproduce, sample_steps
+from turncoat.verify.room import room_to_replay
 
 ATTACKS = [
     {"name": "ipm", "ids": [0, 1], "from_step": 5},
@@ -284,9 +285,9 @@ def test_other_arithmetic_is_not_tampering(tmp_path, monkeypatch):
 
 def test_too_little_memory_for_a_replay_says_nothing_against_the_run(original):
     manifest, _ = read_manifest(original / "bundle")
-    assert room_to_replay(manifest, original / "bundle", 2) == 0
+    assert room_to_replay(manifest, 2) is None
     with pytest.raises(CannotReproduce, match="GiB of memory"):
-        room_to_replay(replace(manifest, size=10**13), original / "bundle", 2)
+        room_to_replay(replace(manifest, size=10**13), 2)
 
 
 def test_a_check_that_is_killed_says_nothing_against_the_run(original, monkeypatch):
@@ -306,11 +307,11 @@ def test_memory_that_is_refused_says_nothing_against_the_run(original, monkeypat
 def test_the_memory_for_a_replay_counts_its_states_and_only_the_cores_that_it_uses(original, monkeypatch):
     manifest, _ = read_manifest(original / "bundle")
     large = replace(manifest, size=20_000_000, spec=replace(manifest.spec, workers=8))
-    monkeypatch.setattr("turncoat.verify.command.free_memory_bytes", lambda: 1.2e9)  # 1.6e9 was measured
+    monkeypatch.setattr("turncoat.verify.room.free_memory_bytes", lambda: 1.2e9)  # 1.6e9 was measured
     with pytest.raises(CannotReproduce):
-        room_to_replay(large, original / "bundle", 3)
-    monkeypatch.setattr("turncoat.verify.command.free_memory_bytes", lambda: 4e9)
-    room_to_replay(large, original / "bundle", 64)
+        room_to_replay(large, 3)
+    monkeypatch.setattr("turncoat.verify.room.free_memory_bytes", lambda: 4e9)
+    room_to_replay(large, 64)
 
 
 def test_the_sample_costs_one_replay_from_the_last_stored_inputs():

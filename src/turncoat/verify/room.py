@@ -23,12 +23,13 @@ def room_to_replay(manifest: Manifest, cores: int) -> Spill | None:
     if needed <= ROOMY_SHARE * free:
         return None
     inputs = momentum_checkpoint_bytes(spec, manifest.size)
-    if (besides := needed - SIMULATED_INPUTS_PER_WORKER * inputs) > free:
+    besides = needed - SIMULATED_INPUTS_PER_WORKER * inputs + PYTORCH_BYTES  # of a process that scores
+    if (least := min(needed, besides)) > free:
         raise CannotReproduce(
-            f"The files are sound, but recomputing a step takes {besides / GIB:,.1f} GiB of memory, "
+            f"The files are sound, but recomputing a step takes {least / GIB:,.1f} GiB of memory, "
             f"and {free / GIB:,.1f} GiB is free. Use fewer --cores, or a larger computer."
         )
-    room = max(0, free - besides - PYTORCH_BYTES)  # a process that scores has its own PyTorch
+    room = max(0, free - besides)
     resident, folder = int(RESIDENT_SHARE * room), Path(os.environ.get("TMPDIR") or LARGE_TEMPORARY)
     if (spilled := inputs - resident) > 0 and spilled > (disk := free_disk_bytes(folder)) - RESERVE_BYTES:
         raise CannotReproduce(
