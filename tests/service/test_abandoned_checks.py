@@ -14,6 +14,7 @@ from aiohttp.test_utils import RawTestServer
 from tests.lab.small_runs import small_spec
 from tests.support import PATIENCE_S, eventually
 from turncoat.process.clean_process import Killed
+from turncoat.queue import access
 from turncoat.queue.access import NodeLink
 from turncoat.queue.machine import places as places_module
 from turncoat.queue.machine.bundle_builder import BundleBuilder
@@ -85,3 +86,29 @@ def test_a_node_shows_life_during_a_long_check_and_its_client_gets_the_verdict(m
     monkeypatch.setattr(wire, "SIGN_OF_LIFE_S", 0.05)
     may_end = threading.Event()
     assert asyncio.run(serve()) == (200, b"it hung")
+
+
+@pytest.mark.parametrize("is_paused", [True, False])
+def test_a_long_wait_for_an_answer_lasts_only_while_its_node_runs(monkeypatch, is_paused):
+    """The kernel accepts a paused node's connections, and nothing answers them."""
+    monkeypatch.setattr(access, "ASK_EVERY_S", 1)
+    monkeypatch.setattr(access, "SILENT_S", 0.1 if is_paused else 50)
+
+    def answer(link, status):
+        with link:
+            link.recv(1000)
+            link.sendall(b"HTTP/1.1 %d -\r\nContent-Length: 0\r\n\r\n" % status)
+
+    with socket.create_server(("127.0.0.1", 0)) as node, ThreadPoolExecutor(1) as pool:
+        node.settimeout(PATIENCE_S)
+        with closing(NodeLink(f"127.0.0.1:{node.getsockname()[1]}", 2 * PATIENCE_S + 60, None)) as link:
+            link.request("PUT", "/")
+            asked, (checking, _) = pool.submit(link.getresponse), node.accept()
+            if not is_paused:
+                answer(node.accept()[0], 401)
+                answer(node.accept()[0], 401)
+                answer(checking, 200)
+                assert asked.result(PATIENCE_S).status == 200
+                return
+            with checking, pytest.raises(ConnectionError):
+                asked.result(PATIENCE_S)

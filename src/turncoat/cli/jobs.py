@@ -2,6 +2,8 @@
 
 import secrets
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -12,7 +14,7 @@ from turncoat.cli.display import FetchDisplay, plain
 from turncoat.cli.flags import AsJson, Sets, stoppable
 from turncoat.cli.remote import Cluster, Token, connect
 from turncoat.cli.tracking import Track, tracking_jobs
-from turncoat.queue.errors import BadRequest, NotNow
+from turncoat.queue.errors import BadRequest, NotFound, NotNow
 from turncoat.queue.job import JobView
 from turncoat.results.files import REPORT_FILE
 
@@ -108,12 +110,23 @@ def follow(
             _await(client, each, as_json) if everything else _follow(client, each, after, as_json)
             for each in ids
         ]
-    raise typer.Exit(any(job.state != "finished" for job in jobs))
+    raise typer.Exit(any(job is None or job.state != "finished" for job in jobs))
 
 
-def _await(client: "Client", job_id: str, as_json: bool) -> JobView:
-    _print_state(job := client.wait(job_id), as_json)
-    return job
+@contextmanager
+def _unless_deleted(job_id: str) -> Iterator[None]:
+    """For one of a list of jobs, which any deletion since has outdated."""
+    try:
+        yield
+    except NotFound:
+        print(f"job {job_id} has been deleted", file=sys.stderr)
+
+
+def _await(client: "Client", job_id: str, as_json: bool) -> JobView | None:
+    with _unless_deleted(job_id):
+        _print_state(job := client.wait(job_id), as_json)
+        return job
+    return None
 
 
 def _follow(client: "Client", job_id: str, after: int, as_json: bool) -> JobView:
@@ -151,8 +164,9 @@ def fetch(
         if (folder := out / job.id).exists() and not (folder.is_dir() and not any(folder.iterdir())):
             if not (client.is_fetched(job, folder) if job.over else is_run_of(job, folder)):
                 others.append(str(folder))
-        elif job.over and (job.step or job.state == "diverged"):
-            _fetch(client, job.id, folder)
+        elif job.over and job.started is not None:
+            with _unless_deleted(job.id):
+                _fetch(client, job.id, folder)
         else:
             print(f"job {job.id} has no run to fetch: it is {job.state} at step {job.step}", file=sys.stderr)
     if others:

@@ -232,7 +232,8 @@ class Client:
             if not job.over:
                 raise WrongState(f"job {job.id} has not ended, so none was deleted. Cancel it first.")
         for job in sorted(jobs, key=lambda job: job.id == str(job_id)):
-            self.delete(job.id)
+            with suppress(NotFound):  # by somebody else, meanwhile
+                self.delete(job.id)
             yield job.id
 
     def fetch(self, job_id: str, out: str | Path, watch: Callable[[int], None] = lambda _: None) -> Path:

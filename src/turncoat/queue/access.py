@@ -8,9 +8,11 @@ import hashlib
 import hmac
 import http.client
 import secrets
+import socket
 import ssl
+import threading
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import lru_cache
 from typing import Annotated
 
@@ -23,6 +25,8 @@ from turncoat.spec.seeds import derive
 
 AUTHORITY_PATH = "/machines-ca.pem"
 NODE_NAME = "node.turncoat.invalid"  # asked for in the TLS handshake, and never looked up
+LONG_WAIT_S = 60.0  # for an answer. Meanwhile the node must show that it runs:
+ASK_EVERY_S, SILENT_S = 5, 15
 TOKEN_BYTES = 24
 FINGERPRINT_DIGITS = 32
 
@@ -112,6 +116,37 @@ class NodeLink(http.client.HTTPConnection):
         super().connect()
         if self._tls:
             self.sock = self._tls.wrap_socket(self.sock, server_hostname=NODE_NAME)
+
+    def getresponse(self) -> http.client.HTTPResponse:
+        """Neither a pause nor a power loss of the node closes the connection. A long wait looks for both."""
+        if (self.timeout or 0) < LONG_WAIT_S:
+            return super().getresponse()
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            self.sock.setsockopt(socket.IPPROTO_TCP, option, ASK_EVERY_S)
+        answered = threading.Event()
+        twin = socket.fromfd(self.sock.fileno(), self.sock.family, self.sock.type)
+        threading.Thread(target=self._watch, args=(twin, answered), name="link", daemon=True).start()
+        try:
+            return super().getresponse()
+        finally:
+            answered.set()
+
+    def _watch(self, waiting: socket.socket, answered: threading.Event) -> None:
+        with waiting, suppress(OSError):
+            while not answered.wait(ASK_EVERY_S):
+                if self._is_silent() and not answered.is_set():
+                    return waiting.shutdown(socket.SHUT_RDWR)
+
+    def _is_silent(self) -> bool:
+        """Any answer will do, and so will a refusal."""
+        with closing(NodeLink(f"[{self.host}]:{self.port}", SILENT_S, self._tls)) as link:
+            try:
+                link.request("GET", "/api/me")
+                link.getresponse()
+            except (OSError, http.client.HTTPException) as error:
+                return isinstance(error, TimeoutError)
+        return False
 
 
 def read_authority(pem: bytes) -> tuple[bytes, str]:

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from turncoat.queue.errors import NotNow, WrongState
+from turncoat.queue.errors import NotFound, NotNow, WrongState
 from turncoat.report.live import LiveRun, Stretch
 from turncoat.report.runs import UNFINISHED, WITH_RESULT
 from turncoat.results.files import METRICS_FILE, SUMMARY_FILE
@@ -24,6 +24,7 @@ from turncoat.tracking.order import Order
 from turncoat.tracking.trackers import TRACKERS, Tracker
 
 PAUSE_S = 1.0
+DELETED = "deleted"
 
 Source = Callable[[int], Stretch | None]  # what follows a step, or None if there is no news
 
@@ -42,7 +43,12 @@ class Feed:
 
     def go_on(self) -> bool:
         """Whether there was anything to send."""
-        if (stretch := self._source(self._sent)) is None:
+        try:
+            stretch = self._source(self._sent)
+        except NotFound:  # the other jobs go on
+            stretch, self.state = None, DELETED
+            self.close()
+        if stretch is None:
             return False
         if stretch.points and self._tracker is None:
             identity = blake3(msgspec.json.encode([stretch.name, stretch.began])).hexdigest(12)
