@@ -1,24 +1,38 @@
-"""What a host keeps and sends for its owners does not grow with a defense's iterations."""
+"""What a host sends its workers does not grow with a defense's calls, nor with an attack's vectors."""
 
+import asyncio
 import os
+from contextlib import closing
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from tests.host.rig import WORKER, Rig
 from tests.host.test_stripes import new_input
 from turncoat.defenses import Context
+from turncoat.defenses.operations import MAX_REQUESTS
 from turncoat.defenses.rules.centered_clip import MAX_ITERATIONS, CenteredClip
 from turncoat.exchange.group import Group
+from turncoat.exchange.handout import hand_out_pieces
 from turncoat.exchange.mailbox import Mailbox
 from turncoat.exchange.sums import Sums
 from turncoat.kernels.combine import SliceAdder
+from turncoat.kernels.examine import Examined
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.messages import Attempt, Member, Ticket
 from turncoat.protocol.statements import NOTHING, Statement
 from turncoat.spec.layout import Layout
 from turncoat.worker.arena import Arena, ArenaView, Ref
-from turncoat.worker.frames import MAX_ORDER_BYTES, PiecesWork, SliceRequest, encode
+from turncoat.worker.frames import (
+    MAX_ORDER_BYTES,
+    MOST_IN_FRAME,
+    SliceRequest,
+    decode_order,
+    encode,
+    items_of,
+)
+from turncoat.worker.hooks import Seen
 
 
 @pytest.mark.parametrize("iterations", [3, 16, 17, MAX_ITERATIONS])
@@ -48,8 +62,35 @@ def test_owners_get_the_aggregate_from_few_blocks_and_a_request_that_fits(iterat
         assert adder.add(index, work.additions).tobytes() == aggregate[index].tobytes()
 
 
-def test_a_full_order_fits_its_frame_with_a_plan_for_each_iteration():
-    ref = Ref(1 << 40, "<f8", (1, 1025))
-    work = PiecesWork(511, ref, ref, ref, ref, ref, [ref] * MAX_ITERATIONS)
-    request = SliceRequest(1 << 40, Statement("slice", 511, 1 << 20, NOTHING, 511, NOTHING, NOTHING), work)
-    assert len(encode(request)) <= MAX_ORDER_BYTES
+@pytest.mark.parametrize("count", [0, MOST_IN_FRAME, MAX_ITERATIONS, 3 * MAX_REQUESTS])
+def test_an_order_fits_its_frame_and_brings_every_plan(count):
+    layout = Layout(8, 2000)
+    arena, slots = Arena(layout), np.arange(8)
+    view = ArenaView(arena.read_only_descriptor)
+    os.close(arena.read_only_descriptor)
+    start, plans = (
+        arena.share(np.zeros((8, layout.width), np.float32)),
+        arena.share(np.arange(count)[:, None]),
+    )
+    pieces, scales = SimpleNamespace(slices=range(8), workers=slots), np.ones((8, 8), np.float32)
+    work, _holds, _ = hand_out_pieces(arena, pieces, start, list(plans), 0, start, slots, scales)
+
+    claim = Statement("slice", 511, 1 << 20, NOTHING, 511, NOTHING, NOTHING)
+    frame = encode(SliceRequest(1 << 40, claim, work))
+    assert len(frame) <= MAX_ORDER_BYTES
+    told = items_of(view, decode_order(frame).work.plans, list[Ref])
+    assert [view.array(ref)[0] for ref in told] == list(range(count))
+
+
+def test_a_held_worker_hears_of_thousands_of_crafted_vectors(tmp_path):
+    async def scenario():
+        with closing(Rig(tmp_path)) as rig:
+            rig.lab.held = lambda step: [WORKER]
+            rig.begin_asking()
+            data = [rig.arena.take_input("crafted") for _ in range(5000)]
+            crafted = [Examined(each, at.to_bytes(32), 1.0) for at, each in enumerate(data)]
+            rig.intake.release(crafted, Seen((), ()))
+            told = items_of(rig.view, (await rig.request()).crafted, list[tuple[int, bytes]])
+            assert list(told) == [(rig.arena.slot(each.data), each.digest) for each in crafted]
+
+    asyncio.run(scenario())

@@ -11,7 +11,7 @@ from turncoat.defenses import Pieces
 from turncoat.defenses.pieces import Array
 from turncoat.spec.layout import Floats
 from turncoat.worker.arena import Arena
-from turncoat.worker.frames import PiecesWork, Work
+from turncoat.worker.frames import PiecesWork, Work, for_frame
 
 
 class Handout(NamedTuple):
@@ -45,7 +45,6 @@ def hand_out_pieces(
         arena.share(rows),
     )
     start_ref, workers, scales_ref, matrix_ref, rows_ref = map(arena.ref, arrays)
-    work = PiecesWork(
-        first, start_ref, workers, scales_ref, matrix_ref, rows_ref, list(map(arena.ref, plans))
-    )
-    return Handout(work, (arrays, plans, holds))
+    listed, block = for_frame(arena, tuple(map(arena.ref, plans)))
+    work = PiecesWork(first, start_ref, workers, scales_ref, matrix_ref, rows_ref, listed)
+    return Handout(work, (arrays, plans, block, holds))

@@ -23,6 +23,7 @@ from turncoat.worker.memory import HUGE_PAGE_BYTES, ask_for_huge_pages, map_shar
 from turncoat.worker.slate import SLATE_BYTES
 
 ADDRESS_FACTOR = 64  # address space, in whole steps of inputs; only blocks in use take memory
+OTHER_ADDRESSES = 1 << 36  # for what does not follow the model's size: a defense's answers and its state
 MOST_ADDRESSES = 1 << 43  # a sixteenth of a process's. A machine has only a few of very many workers
 INPUTS_PER_WORKER = 3  # a committed momentum, the input being committed, and the next
 SPARE = "spare"  # the user of prepared blocks, which anybody may take
@@ -49,7 +50,7 @@ class _Lease(weakref.ref[Bytes]):
 class Arena:
     def __init__(self, layout: Layout) -> None:
         self._input_bytes = layout.input_bytes
-        size = ADDRESS_FACTOR * (layout.workers + 64) * layout.input_bytes + (1 << 32)
+        size = ADDRESS_FACTOR * (layout.workers + 64) * layout.input_bytes + OTHER_ADDRESSES
         size = aligned(min(size, MOST_ADDRESSES), mmap.PAGESIZE)
         descriptor = shared_file("turncoat-arena", size)
         self._memory = map_shared(descriptor, writable=True)

@@ -6,21 +6,27 @@ host rebuilds the statement from its own copy, so an answer can be about nothing
 
 import math
 import struct
-from typing import get_args
+from collections.abc import Sequence
+from typing import TypeVar, get_args
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
 from turncoat.kernels._switchboard import pack_answer
 from turncoat.kernels.combine import Addition
 from turncoat.protocol.statements import Hash, Signature, Statement
+from turncoat.spec.layout import Bytes
 from turncoat.spec.schema import Spec
 from turncoat.system.failures import Blame, Failure
 from turncoat.system.packets import PACKET_BYTES
-from turncoat.worker.arena import Ref
+from turncoat.worker.arena import Arena, ArenaView, Ref
+
+T = TypeVar("T")
 
 MAX_ERROR_CHARS = 900  # the end of a traceback; even four bytes a character fit in a frame
 MAX_ORDER_BYTES = PACKET_BYTES
+MOST_IN_FRAME = 256  # items of a list whose length follows the spec, each of under 64 bytes
 _FAILURE, _BLAMES = struct.Struct("=hB29s"), get_args(Blame)  # in the place of a result
 
 
@@ -50,6 +56,24 @@ class FirstFrame(Struct, array_like=True):
     log: str
 
 
+class Listed(Struct, frozen=True):
+    """A list that is too long for a frame, and lies encoded in the arena."""
+
+    ref: Ref
+
+
+def for_frame(arena: Arena, items: tuple[T, ...]) -> tuple[tuple[T, ...] | Listed, Bytes | None]:
+    """What a request says for these items, and the block that it must hold for that."""
+    if len(items) <= MOST_IN_FRAME:
+        return items, None
+    block = arena.share(np.frombuffer(encode(items), np.uint8))
+    return Listed(arena.ref(block)), block
+
+
+def items_of(arena: ArenaView, said: Sequence[T] | Listed, kind: type[list[T]]) -> Sequence[T]:
+    return msgspec.msgpack.decode(arena.array(said.ref).data, type=kind) if isinstance(said, Listed) else said
+
+
 class PiecesWork(Struct, tag=True, array_like=True):
     """All that is needed to run the defense on any of some slices. Arrays lead with the slice."""
 
@@ -59,7 +83,7 @@ class PiecesWork(Struct, tag=True, array_like=True):
     scales: Ref
     matrix: Ref  # the pieces as (row, slice, width or more), or whole inputs as (row, bytes)
     rows: Ref  # of the matrix, for each of the workers
-    plans: list[Ref]  # what the hosts agreed on over the whole vector
+    plans: tuple[Ref, ...] | Listed  # what the hosts agreed on over the whole vector
 
 
 class SumsWork(Struct, tag=True, array_like=True):
@@ -81,7 +105,7 @@ class InputRequest(Numbered):
     state: Ref
     momentum: int | None  # its slot in the arena
     patience_s: float
-    crafted: tuple[tuple[int, Hash], ...] = ()  # the slot and the digest of each
+    crafted: tuple[tuple[int, Hash], ...] | Listed = ()  # the slot and the digest of each
     draft: bool = False
 
 

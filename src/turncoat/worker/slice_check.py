@@ -7,8 +7,8 @@ import numpy as np
 from turncoat.defenses import Defense, LocalPieces
 from turncoat.defenses.plans import redo_slice
 from turncoat.spec.layout import Floats, Layout, group_for
-from turncoat.worker.arena import ArenaView
-from turncoat.worker.frames import PiecesWork
+from turncoat.worker.arena import ArenaView, Ref
+from turncoat.worker.frames import PiecesWork, items_of
 
 
 def combine_slices(
@@ -22,4 +22,5 @@ def combine_slices(
     values = (matrix[..., : layout.width] if matrix.ndim == 3 else layout.pieces(matrix)).swapaxes(0, 1)[cut]
     layout = replace(layout, group=group_for(layout.workers, defense.flaws))
     pieces = LocalPieces(layout, slices, values, by_row, rows, arena.array(work.workers))
-    return redo_slice(defense, pieces, arena.array(work.start)[cut], step, map(arena.array, work.plans))
+    plans = map(arena.array, items_of(arena, work.plans, list[Ref]))
+    return redo_slice(defense, pieces, arena.array(work.start)[cut], step, plans)
