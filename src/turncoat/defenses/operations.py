@@ -74,7 +74,11 @@ class Operations:
         if self._tell(mine := np.zeros(1)) is not mine:  # only an owner is told anything else
             return self._redo()
         defend()
-        for check in self._checks + [again] * self.is_alone:
+        checks, self._checks = (
+            self._checks,
+            [],
+        )  # they refer to this, and a cycle would keep the inputs
+        for check in checks + [again] * self.is_alone:
             self._pieces.check(check)
         assert self._result is not None
         return self._result

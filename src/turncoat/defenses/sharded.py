@@ -6,7 +6,7 @@ The function that it gives `by_coordinate` exists only within its call. So furth
 
 import threading
 from collections.abc import Callable, Sequence
-from functools import cache, partial
+from functools import partial
 from itertools import count
 from typing import Any
 
@@ -63,17 +63,18 @@ class _Calls:
     """Of one step."""
 
     def __init__(self, hook: Hook, pieces: Pieces, start: Floats, f: int, context: Context) -> None:
-        self._hook, self._pieces, self._context = hook, pieces, context
+        self._hook, self._pieces, self._f, self._context = hook, pieces, f, context
         self.operations = Operations(pieces, start, context, partial(hook.own.wavers, context.step))
+        self._known: dict[str, Any] | None = None
 
-        @cache
-        def given() -> dict[str, Any]:
-            known = {"f": f, "step": context.step, "workers": pieces.workers}
+    def _given(self) -> dict[str, Any]:
+        if self._known is None:
+            hook, pieces, context = self._hook, self._pieces, self._context
+            known = {"f": self._f, "step": context.step, "workers": pieces.workers}
             known |= {"start": self.operations.whole_start()} if "start" in hook.wanted else {}
             known |= hook.of_task(pieces, context)
-            return {name: known[name] for name in hook.wanted - MADE_THERE - {INPUTS}} | hook.settings
-
-        self._given = given
+            self._known = {name: known[name] for name in hook.wanted - MADE_THERE - {INPUTS}} | hook.settings
+        return self._known
 
     def first(self) -> None:
         self._hook.own.call(self._converse, self._context.step, self._context.seed)

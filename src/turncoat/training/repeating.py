@@ -133,9 +133,15 @@ class Function:
         """The result of `make`, for a caller who compares it with another."""
 
         def work(own: PluginServer) -> Array:
-            result = make(call := PluginCall(own, self.name, derive(seed, self.name, step), is_watched))
-            self._kept = self._kept or call.kept
-            return work(own) if call.was_unseeded else result
+            while True:
+                call = PluginCall(own, self.name, derive(seed, self.name, step), is_watched)
+                try:
+                    result = make(call)
+                finally:
+                    call.offers = {}  # they may refer to the call, and a cycle would keep the step's inputs
+                self._kept = self._kept or call.kept
+                if not call.was_unseeded:
+                    return result
 
         return self._plugin.run(work, anew)
 
