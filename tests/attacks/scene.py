@@ -29,7 +29,7 @@ class ThreadLink:
         self.host, self.barrier, self.partials = host, barrier, partials
 
     def agree(self, measure, choose):
-        self.partials[self.host] = measure()
+        self.partials[self.host] = list(measure())
         self.barrier.wait()
         total = add_in_order(part for parts in self.partials for part in parts)
         self.barrier.wait()
@@ -46,7 +46,7 @@ class QueueLink:
         return [row[self.rank].get(timeout=60) for row in self.queues]
 
     def agree(self, measure, choose):
-        return choose(add_in_order(each for part in self.all_gather(measure()) for each in part))
+        return choose(add_in_order(each for part in self.all_gather(list(measure())) for each in part))
 
 
 class Scene:

@@ -20,7 +20,9 @@ class Meeting:
         return parts
 
     def agree(self, measure, choose):
-        self.plans.append(choose(add_in_order(each for part in self.everyone(measure()) for each in part)))
+        self.plans.append(
+            choose(add_in_order(each for part in self.everyone(list(measure())) for each in part))
+        )
         return self.plans[-1]
 
     def collect(self, part, choose, copies):

@@ -5,7 +5,7 @@ new inputs made from them. Nothing is copied unless a method says so.
 """
 
 import copy
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
 from typing import Self, TypeVar
 
@@ -17,7 +17,7 @@ from turncoat.defenses.pieces import Array, Doubles, Link, Pieces, Scope, Summed
 from turncoat.defenses.rounding import EXACT, Rounding, Scales
 from turncoat.defenses.store import Store
 from turncoat.kernels.combine import Block, add_runs, unfold
-from turncoat.kernels.parallel import parallel
+from turncoat.kernels.parallel import parallel, thread_count
 from turncoat.kernels.sums import Adding, Rows, add_up
 from turncoat.spec.layout import Bytes, Floats, Layout
 from turncoat.spec.memory import Take
@@ -26,6 +26,8 @@ T = TypeVar("T")
 Item = TypeVar("Item")
 
 SLICE_WIDTH = 4096  # into which plain rows are cut
+FEW_TRIANGLES_BYTES = 1 << 27  # of distances between pairs, measured at once on any number of threads
+MOST_TRIANGLES_BYTES = 1 << 31  # likewise, however many threads there are
 
 
 class LocalPieces(Pieces):
@@ -244,7 +246,14 @@ class LocalPieces(Pieces):
         """(S or 1, ...): as `decide`, for what is measured over a run of positions along the slice axis."""
         if scope == "slice":
             return np.stack(self.each_slice(lambda index: choose(measure(range(index, index + 1)))))
-        return self.agree(lambda: each_of(measure, self.stripes()), choose)[None]
+        return self.agree(partial(self.by_stripes, measure), choose)[None]
+
+    def by_stripes(self, measure: Callable[[range], Doubles]) -> Iterator[Doubles]:
+        """A few at a time, since each may have a figure for every pair, and stripes grow with the inputs."""
+        stripes, size = self.stripes(), max(1, 4 * len(self) ** 2)
+        count = max(FEW_TRIANGLES_BYTES // size, min(thread_count(), MOST_TRIANGLES_BYTES // size), 1)
+        for first in range(0, len(stripes), count):
+            yield from each_of(measure, stripes[first : first + count])
 
 
 class _Unstored(LocalPieces):

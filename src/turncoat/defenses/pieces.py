@@ -22,6 +22,7 @@ from turncoat.spec.layout import Floats, Layout
 Doubles = NDArray[np.float64]
 Array = NDArray[Any]
 Chooser = Callable[[Sequence[Array]], Array]
+Measure = Callable[[], Iterable[Doubles]]  # a partial for each stripe. Large ones are made as they are taken
 Scope = Literal["slice", "whole"]
 
 
@@ -37,9 +38,9 @@ def over(values: Doubles, divisors: Doubles | float) -> Doubles:
 
 
 def add_in_order(parts: Iterable[Doubles]) -> Doubles:
-    """Add arrays from first to last."""
-    first, *others = parts
-    return reduce(operator.iadd, others, first.copy())
+    """Add arrays from first to last. They may be made one by one."""
+    parts = iter(parts)
+    return reduce(operator.iadd, parts, next(parts).copy())
 
 
 def squared_distance(one: Floats, other: Floats | None) -> Doubles:
@@ -58,7 +59,7 @@ class Summed(NamedTuple):
 class Link(Protocol):
     """Joins the slices here with those held elsewhere."""
 
-    def agree(self, measure: Callable[[], Sequence[Doubles]], choose: Callable[[Doubles], Array]) -> Array:
+    def agree(self, measure: Measure, choose: Callable[[Doubles], Array]) -> Array:
         """Add one partial per stripe over all stripes in order, and return `choose` of the total.
 
         `measure` gives the partials of the stripes here. Either function may be skipped when the
@@ -229,7 +230,7 @@ class Pieces(ABC):
         """The total of (S, ...) measurements over the whole vector, as (...)."""
         return np.asarray(self.decide("whole", measured, lambda summed: summed)[0])
 
-    def agree(self, measure: Callable[[], Sequence[Doubles]], choose: Callable[[Doubles], Array]) -> Array:
+    def agree(self, measure: Measure, choose: Callable[[Doubles], Array]) -> Array:
         """`Link.agree`, with or without a link."""
         return choose(add_in_order(measure())) if self.link is None else self.link.agree(measure, choose)
 

@@ -3,12 +3,12 @@
 What the defense needs from other slices is answered from the plans that the holders agreed on, in order.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
 from turncoat.defenses import Context, Defense, LocalPieces, combine
-from turncoat.defenses.pieces import Array, Chooser, Doubles, add_in_order
+from turncoat.defenses.pieces import Array, Chooser, Doubles, Measure, add_in_order
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import MAX_WORKERS
 
@@ -19,7 +19,7 @@ class Planning:
     def __init__(self) -> None:
         self.plans: list[Array] = []
 
-    def agree(self, measure: Callable[[], Sequence[Doubles]], choose: Callable[[Doubles], Array]) -> Array:
+    def agree(self, measure: Measure, choose: Callable[[Doubles], Array]) -> Array:
         self.plans.append(choose(add_in_order(measure())))
         return self.plans[-1]
 
@@ -41,7 +41,7 @@ class _Agreed:
     def __init__(self, plans: Iterable[Array]) -> None:
         self._plans = iter(plans)
 
-    def agree(self, measure: Callable[[], Sequence[Doubles]], choose: Callable[[Doubles], Array]) -> Array:
+    def agree(self, measure: Measure, choose: Callable[[Doubles], Array]) -> Array:
         return next(self._plans)
 
     def collect(self, part: Callable[[], Array], choose: Chooser, copies: int) -> list[Array]:

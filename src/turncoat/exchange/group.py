@@ -6,16 +6,18 @@ Every frame carries a checksum of the arrays that it was made from, and the mail
 """
 
 import math
+import operator
+from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from functools import partial
-from itertools import accumulate, chain, pairwise
+from functools import partial, reduce
+from itertools import accumulate, chain, islice, pairwise
 from typing import NoReturn
 
 import msgspec
 import numpy as np
 
-from turncoat.defenses.pieces import Array, Chooser, Doubles, add_in_order
+from turncoat.defenses.pieces import Array, Chooser, Doubles, Measure, add_in_order
 from turncoat.exchange.balance import Balance, insist_on_balance
 from turncoat.exchange.last_sent import LastSent
 from turncoat.exchange.mailbox import REQUEST, Mailbox, Part
@@ -26,6 +28,9 @@ from turncoat.protocol.messages import Begin, Ticket
 from turncoat.spec.layout import Bytes, Layout
 
 SMALL_PARTIAL_BYTES = 1 << 16
+AHEAD_BYTES = 1 << 29  # of large partials, which a member measures while it awaits the total before its own
+LEAST_AHEAD = 16  # or so many, on a computer of its own
+LEAST_CHUNK_BYTES, CHUNKS_PER_MEMBER = 1 << 20, 4  # in which that total is passed on
 MOST_IN_ONE_LEVEL = 24  # members. With more, a gather takes two hops over far fewer links
 
 Sections = list[Bytes]
@@ -216,19 +221,20 @@ class Group:
         closed = closed or self.all_gather(self.close_balance())
         insist_on_balance(closed, step, self._machines, partial(self.all_gather, self._closed.sums))
 
-    def agree(self, measure: Callable[[], Sequence[Doubles]], choose: Callable[[Doubles], Array]) -> Array:
+    def agree(self, measure: Measure, choose: Callable[[Doubles], Array]) -> Array:
         """`Link.agree`. Small partials go to everyone at once. Large ones take the way with less in series.
 
         In turn, that is one partial for each host. In shares, it is a host's partials and then one more.
         """
-        partials = measure()
-        if partials[0].nbytes <= SMALL_PARTIAL_BYTES:
-            everyone = self.all_gather(np.stack(partials))
+        partials = iter(measure())
+        ready = deque([next(partials)])
+        if ready[0].nbytes <= SMALL_PARTIAL_BYTES:
+            everyone = self.all_gather(np.stack([*ready, *partials]))
             plan = np.asarray(choose(add_in_order(part for each in everyone for part in each)))
         elif self.is_on_one_computer or self.size <= self._most_stripes + 1:
-            plan = self._agree_in_turn(partials, choose)
+            plan = self._agree_in_turn(ready, partials, choose)
         else:
-            plan = np.asarray(choose(self._add_in_shares(partials)))
+            plan = np.asarray(choose(self._add_in_shares([*ready, *partials])))
         self.plans.append(plan)
         return plan
 
@@ -262,11 +268,33 @@ class Group:
         total = add_in_order(chain(*self.all_to_all(shares)))
         return np.concatenate(self.all_gather(total)).reshape(partials[0].shape)
 
-    def _agree_in_turn(self, partials: Sequence[Doubles], choose: Callable[[Doubles], Array]) -> Array:
-        passing, telling, last = self.next_call(), self.next_call(), self.size - 1
-        total = add_in_order([*self.receive([self.rank - 1] if self.rank else [], passing), *partials])
+    def _agree_in_turn(
+        self, ready: deque[Doubles], others: Iterator[Doubles], choose: Callable[[Doubles], Array]
+    ) -> Array:
+        """The total moves on in chunks, so all add side by side unless they cannot hold their partials."""
+        size, shape, last = ready[0].nbytes, ready[0].shape, self.size - 1
+        ahead = max(AHEAD_BYTES // size, 1 if self.is_on_one_computer else LEAST_AHEAD) if last else 0
+        ready.extend(islice(others, ahead))
+        has_all, total = len(ready) <= ahead, np.empty(shape)
+        count = min(-(-size // LEAST_CHUNK_BYTES), CHUNKS_PER_MEMBER * self.size)
+        cuts = [slice(total.size * at // count, total.size * (at + 1) // count) for at in range(count)]
+        chunks, telling = dict(enumerate(cuts, self.next_call(count))), self.next_call()
+
+        def pass_on(call: int) -> None:
+            if self.rank < last:
+                self._send_array(self.rank + 1, call, total.ravel()[chunks[call]])
+
+        for call, cut in chunks.items():
+            before = self.receive([self.rank - 1] if self.rank else [], call)
+            total.ravel()[cut] = add_in_order([*before, *(each.reshape(-1)[cut] for each in ready)])
+            if has_all:
+                pass_on(call)
+        ready.clear()
+        if not has_all:
+            reduce(operator.iadd, others, total)
+            for call in chunks:
+                pass_on(call)
         if self.rank < last:
-            self._send_array(self.rank + 1, passing, total)
             return self.receive([last], telling)[0]
         plan = np.asarray(choose(total))
         for rank in self.others:
