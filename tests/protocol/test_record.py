@@ -1,3 +1,4 @@
+import mmap
 from random import Random
 
 import msgspec
@@ -118,3 +119,23 @@ def test_a_snapshot_is_plain_messagepack_and_its_parts_do_not_copy_the_state(wid
     plain = msgspec.msgpack.encode([STANDING, 2, state.tobytes()])
     assert b"".join(parts) == plain and hash_of(*parts) == hash_of(plain)
     assert np.shares_memory(parts[1], state)
+
+
+@pytest.mark.parametrize("width", [31, 32, 33, 1000])
+def test_a_state_that_no_bin_holds_lies_in_several(monkeypatch, width):
+    monkeypatch.setattr("turncoat.protocol.record.MOST_IN_BIN", 255)
+    state = np.arange(2 * width, dtype=np.float32).reshape(2, width)
+    data = encode_snapshot(STANDING, state)
+    _, rows, bins = msgspec.msgpack.decode(data)
+    assert isinstance(bins, bytes) == (width < 32)
+    bins = [bins] if width < 32 else bins
+    assert rows == 2 and b"".join(bins) == state.tobytes() and max(map(len, bins)) <= 255
+    assert decode_snapshot(data)[0] == STANDING and np.array_equal(decode_snapshot(data)[1], state)
+
+
+def test_the_snapshot_of_a_state_over_4_gib_has_all_of_it():
+    with mmap.mmap(-1, 5 << 30, prot=mmap.PROT_READ, flags=mmap.MAP_PRIVATE) as untouched:
+        parts = snapshot_parts(STANDING, np.frombuffer(untouched, np.float32).reshape(4, -1))
+        sizes, heads = [len(part) for part in parts[2::2]], parts[1::2]
+        del parts
+    assert sum(sizes) == 5 << 30 and list(heads) == [b"\xc6" + size.to_bytes(4, "big") for size in sizes]

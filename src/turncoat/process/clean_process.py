@@ -38,6 +38,7 @@ T = TypeVar("T")
 
 STOP_GRACE_S = 20.0
 KILLED_TRIES = 3
+PART_BYTES = 1 << 30  # of an argument or a result, since MessagePack holds less than 4 GiB in one
 MAX_LAST_WORDS_BYTES = 16_000
 COLLECTION_THRESHOLDS = 700, 10, 100  # full ones would take a sixth of the time to import PyTorch
 
@@ -81,10 +82,18 @@ def watch_only_if(has_plugins: bool) -> None:
 
 
 def watched(times: float = 1.0) -> contextlib.AbstractContextManager[None]:
-    """In a clean process or its forks: die, leaving a traceback, if the block hangs."""
+    """In a clean process or its forks: die, leaving a traceback, if the block hangs.
+
+    It is for a researcher's code that runs in this process. One in a process of its own has its own clock.
+    """
     return (
         watchdog.own.limit(times * hang_limit_s()) if watchdog.own and _watching else contextlib.nullcontext()
     )
+
+
+def unwatched() -> contextlib.AbstractContextManager[None]:
+    """For our own long work inside a watched block."""
+    return watched(0)
 
 
 def tell(message: object) -> None:
@@ -165,7 +174,8 @@ class CleanProcess:
         """On Ctrl-C the process gets SIGTERM and a moment to finish, and the interrupt is passed on."""
         try:
             with contextlib.suppress(ConnectionError):  # reading then tells how it died
-                self._connection.send_bytes(_encode((function.__module__, function.__name__, arguments)))
+                call = function.__module__, function.__name__, list(map(_in_parts, arguments))
+                self._connection.send_bytes(_encode(call))
             while (answer := self._receive())[0] in _NEWS:
                 if answer[0] == "wait":
                     self._task = answer[1]
@@ -272,7 +282,7 @@ def _answer(module: str, name: str, arguments: list[object]) -> bytes:
     try:
         function = getattr(importlib.import_module(module), name)
         kinds = get_type_hints(function).values()
-        return _encode(("result", function(*map(_convert, arguments, kinds))))
+        return _encode(("result", _in_parts(function(*map(_convert, arguments, kinds)))))
     except (Exception, SystemExit) as error:
         return _encode(("failure", Failure.of(error)))
     finally:
@@ -283,10 +293,19 @@ def _encode(value: object) -> bytes:
     return msgspec.msgpack.encode(value, enc_hook=_plain)
 
 
+def _in_parts(value: object) -> object:
+    if not isinstance(value, bytes | memoryview) or memoryview(value).nbytes <= PART_BYTES:
+        return value
+    data = memoryview(value).cast("B")
+    return [data[at : at + PART_BYTES] for at in range(0, len(data), PART_BYTES)]
+
+
 def _plain(value: Any) -> object:
     """Of a path, or of NumPy's or PyTorch's numbers. A path is whole, since a plug-in may change folders."""
     return os.fsencode(value.absolute()) if isinstance(value, Path) else value.tolist()
 
 
 def _convert(value: object, kind: Any) -> Any:
+    if kind is bytes and isinstance(value, list):
+        return b"".join(value)
     return msgspec.convert(value, kind, dec_hook=lambda _, path: Path(os.fsdecode(path)))

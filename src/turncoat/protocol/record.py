@@ -245,22 +245,33 @@ _BIN_FORMS = (
     (b"\xc5", 2),
     (b"\xc6", 4),
 )  # MessagePack's codes, and their lengths' bytes
+MOST_IN_BIN = (1 << 32) - 1  # bytes
+_ARRAY_16 = b"\xdc"
 
 
 class _Snapshot(Struct, array_like=True):
     chain_state: ChainState
     rows: int
-    state: memoryview
+    state: memoryview | list[memoryview]  # a list only if one `bin` cannot hold it
 
 
-def snapshot_parts(chain_state: ChainState, state: Floats) -> tuple[bytes, memoryview]:
-    """A snapshot's head, and the state itself. To copy a large one would hold the GIL for seconds."""
+def snapshot_parts(chain_state: ChainState, state: Floats) -> tuple[bytes | memoryview, ...]:
+    """A snapshot's heads, and the state itself. To copy a large one would hold the GIL for seconds."""
     chain_state = replace(chain_state, momenta=list(chain_state.momenta))
     head = msgspec.msgpack.encode(_Snapshot(chain_state, len(state), memoryview(b"")))[
         :-2
     ]  # less the empty bin
-    code, width = next(form for form in _BIN_FORMS if state.nbytes < 256 ** form[1])
-    return head + code + state.nbytes.to_bytes(width, "big"), state.data.cast("B")
+    if len(data := state.data.cast("B")) <= MOST_IN_BIN:
+        return head + _bin_head(data), data
+    size = (MOST_IN_BIN + 1) // 2
+    bins = [data[at : at + size] for at in range(0, len(data), size)]
+    head += _ARRAY_16 + len(bins).to_bytes(2, "big")
+    return head, *(part for each in bins for part in (_bin_head(each), each))
+
+
+def _bin_head(data: memoryview) -> bytes:
+    code, width = next(form for form in _BIN_FORMS if len(data) < 256 ** form[1])
+    return code + len(data).to_bytes(width, "big")
 
 
 def encode_snapshot(chain_state: ChainState, state: Floats) -> bytes:
@@ -269,6 +280,8 @@ def encode_snapshot(chain_state: ChainState, state: Floats) -> bytes:
 
 def decode_snapshot(data: bytes | memoryview) -> tuple[ChainState, Floats]:
     snapshot = _decode(data, _Snapshot, "snapshot")
-    if snapshot.rows < 2 or len(snapshot.state) % (4 * snapshot.rows):
+    bins = snapshot.state if isinstance(snapshot.state, list) else [snapshot.state]
+    if snapshot.rows < 2 or not bins or sum(map(len, bins)) % (4 * snapshot.rows):
         raise FormatError("not a snapshot: its state is not whole rows of float32")
-    return snapshot.chain_state, np.frombuffer(snapshot.state, np.float32).reshape(snapshot.rows, -1).copy()
+    joined = np.concatenate([np.frombuffer(each, np.uint8) for each in bins])
+    return snapshot.chain_state, joined.view(np.float32).reshape(snapshot.rows, -1)

@@ -19,7 +19,7 @@
 #define MAX_RANGES 64                 /* in one write */
 #define TAG_BYTES sizeof(Value)
 #define MAX_HEADER_BYTES ((size_t)1 << 28)
-#define MAX_PAYLOAD_BYTES ((size_t)1 << 32)
+#define MAX_PAYLOAD_BYTES ((size_t)1 << 40) /* more than the largest state */
 
 typedef struct __attribute__((packed)) {
     uint32_t header;

@@ -28,7 +28,7 @@ from turncoat.system.files import LEAST_DIRECT_BYTES, as_bytes
 from turncoat.system.tcp import keep_queue_short, repeat_soon
 
 MAX_HEADER_BYTES = 1 << 28
-MAX_PAYLOAD_BYTES = 1 << 32
+MAX_PAYLOAD_BYTES = 1 << 40  # more than the largest state. Room is made only for an authentic header
 CHUNK_BYTES = 1 << 22  # hashed and copied while it is in cache
 READ_AHEAD_BYTES = 1 << 17
 MAX_BUFFERS = 512  # in one write; the system's limit is 1024
