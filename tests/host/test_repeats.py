@@ -132,7 +132,7 @@ def test_slow_code_is_repeated_the_least_number_of_times_and_later_steps_less():
 @pytest.mark.parametrize("limit_s", [120, 1000])
 def test_a_referee_has_as_long_as_a_plug_in_may_take(monkeypatch, limit_s):
     monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", str(limit_s))
-    bench = Bench(monkeypatch)
+    bench = Bench(monkeypatch, **PLUGINS["audit"])
     monkeypatch.setattr(hangs, "time", SimpleNamespace(monotonic=bench.time))
     monkeypatch.setattr(hangs._Use, "add", lambda use, _: setattr(use, "ran_s", bench.now))  # it computes
     bench.dispute("audit")
@@ -142,15 +142,27 @@ def test_a_referee_has_as_long_as_a_plug_in_may_take(monkeypatch, limit_s):
     assert f"did not finish it in {limit_s} s" in bench.failures[0]
 
 
+@pytest.mark.parametrize(("kind", "tables"), [("audit", {}), ("slice", PLUGINS["audit"])])
+def test_a_referee_has_all_the_time_that_built_in_work_takes(monkeypatch, kind, tables):
+    bench = Bench(monkeypatch, **tables)
+    monkeypatch.setattr(hangs, "time", SimpleNamespace(monotonic=bench.time))
+    monkeypatch.setattr(hangs._Use, "add", lambda use, _: setattr(use, "ran_s", bench.now))
+    bench.dispute(kind)
+    while bench.now < 3000:
+        bench.now += 1
+        bench.referees.on_tick(0.0)
+    assert not bench.failures and bench.answer([TRUE]) == 1 and bench.heard == [TRUE]
+
+
 def test_a_referee_that_waits_for_a_core_does_not_hang(monkeypatch):
-    bench = Bench(monkeypatch)
+    bench = Bench(monkeypatch, **PLUGINS["audit"])
     monkeypatch.setattr(hangs, "time", SimpleNamespace(monotonic=bench.time))
     monkeypatch.setattr(hangs._Use, "add", lambda use, _: setattr(use, "ran_s", bench.now / 100))
     bench.dispute("audit")
     while bench.now < 3000:
         bench.now += 1
         bench.referees.on_tick(0.0)
-    assert not bench.failures and bench.answer([TRUE]) == 1 and bench.heard == [TRUE]
+    assert not bench.failures and bench.answer([TRUE] * 10_000) and bench.heard == [TRUE]
 
 
 def test_only_repeats_beyond_the_least_number_trail_and_all_of_them_are_made(monkeypatch):

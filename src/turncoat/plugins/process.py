@@ -46,6 +46,7 @@ from turncoat.training.arithmetic import worker_environment
 
 T = TypeVar("T")
 
+FREE_ANSWERS = 10_001  # in one call, whose time is ours. As many as a defense may ask for
 MAX_DEATHS = 8  # in one call
 PAUSED_LOOKS = 20  # in a row, after which a process is replaced
 KEPT_LOADERS = 8  # of plug-ins that nothing refers to
@@ -144,12 +145,13 @@ class PluginServer(Channel):
         files = theirs, self._outgoing.file, self._incoming.file, self._last_words
         with theirs:
             self._process = loader.fork([each.fileno() for each in files])
-        self._clock = HangClock(0)
+        self._clock, self._heard_at, self._answers = HangClock(0), 0.0, 0
         _servers.add(self)
 
     def call(self, handler: Callable[..., object], *arguments: object, offers: Offers | None = None) -> Any:
         """Run one of Turncoat's functions there. Structs and tuples arrive as dicts and lists."""
         self._clock = HangClock(_patience * hang_limit_s())
+        self._heard_at, self._answers = time.monotonic(), 0
         try:
             return self.ask("handle", handler.__module__, handler.__name__, *arguments, offers=offers)
         except EOFError:
@@ -162,17 +164,12 @@ class PluginServer(Channel):
         self._last_words.close()
 
     def _receive(self) -> Any:
+        """What it asks for is our work, however slow. Only a call that asks without end is charged for it."""
+        if self._answers <= FREE_ANSWERS:
+            self._clock.excuse(time.monotonic() - self._heard_at)
         _await(self.socket, self._process, self._clock, self._name, self._last_words)
+        self._heard_at, self._answers = time.monotonic(), self._answers + 1
         return super()._receive()
-
-    def _answer(self, offer: Callable[..., Any], arguments: list[Any]) -> None:
-        """Of the time that an answer takes, the call is charged only for what is computed."""
-        began, computed_s = time.monotonic(), time.thread_time()
-        super()._answer(offer, arguments)
-        if time.monotonic() - began > TICK_S:
-            charged_s = self._clock.charged_s + time.thread_time() - computed_s
-            self._clock = HangClock(_patience * hang_limit_s())
-            self._clock.charged_s = charged_s
 
 
 class _Loader:

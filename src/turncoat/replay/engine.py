@@ -19,7 +19,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from turncoat.bundle.bundle import plugin_files
 from turncoat.defenses import Combined, LocalPieces
 from turncoat.host.aggregation.statistics import next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
@@ -108,7 +107,7 @@ class Engine:
     ) -> None:
         self.spec, self.layout = spec, layout = manifest.spec, manifest.layout
         self.spill = spill
-        watch_only_if(bool(plugin_files(spec)))
+        watch_only_if(spec.has_own_gradient)
         self._manifest, self._bundle = manifest, bundle
         if manifest.arithmetic > VERSION:
             raise CannotReproduce(

@@ -19,7 +19,6 @@ from turncoat.lab.roster import Roster
 from turncoat.ledger.errors import Damaged, Irreproducible
 from turncoat.ledger.files.history import History
 from turncoat.ledger.files.versions import check_state, snapshot_version
-from turncoat.process.clean_process import watched
 from turncoat.protocol.entries import Entry
 from turncoat.protocol.record import Conviction, Record, decode_record
 from turncoat.protocol.statements import NOTHING, hash_of
@@ -123,8 +122,7 @@ class Replayer:
             self.engine.advance(self._kept(record.step, "aggregate", stored))
             return
         step = self.engine.next_step([entry.worker for entry in record.entries])
-        with watched():
-            combined = step.combine(self.engine.twins_in(record.entries))
+        combined = step.combine(self.engine.twins_in(record.entries))
         state = self.engine.next_state(step, record.entries, combined)
         if hash_of(logged(state)) != record.outcome.aggregate:
             raise Damaged(record.step, "its inputs give another aggregate than the one in the record")

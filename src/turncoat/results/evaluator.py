@@ -119,6 +119,5 @@ def _advance(bundle: Path, step: int, state: bytes, aggregate: bytes) -> bytes:
     after = before.copy()
     after[AGGREGATE_ROW] = row
     _spread_floats(bundle)
-    with watched():
-        advance_state(_spec_of(bundle), step, before, after, bundle)
+    advance_state(_spec_of(bundle), step, before, after, bundle)
     return fixed_rows(after).tobytes()

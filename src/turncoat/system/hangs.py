@@ -102,6 +102,11 @@ class HangClock:
         """A part of the call has ended, so it does not sleep for good."""
         self._awake, self._slept_s, self._at_files_s = self._last, 0.0, 0.0
 
+    def excuse(self, waited_s: float) -> None:
+        """The call has just waited so long for its caller."""
+        self._looked_at += waited_s
+        self.on_progress()
+
     def look(self, pid: int) -> str:
         """Call it at least once a second. Returns how the call hangs, as "hung for ...", if it does."""
         if (passed_s := time.monotonic() - self._looked_at) >= TICK_S:

@@ -12,7 +12,7 @@ import numpy as np
 from turncoat.defenses import Combined, from_honest_only
 from turncoat.host.aggregation.step import Step, hash_slices
 from turncoat.lab.notes import Notes, suspected_in
-from turncoat.process.clean_process import tell, watched
+from turncoat.process.clean_process import tell
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.record import Record
 from turncoat.protocol.statements import Signed, hash_of, is_authentic
@@ -93,8 +93,7 @@ class _Recheck(Replayer):
         if not len(honest):
             tell(f"{matched}; none is from an honest worker")
             return self._check_owners(record, combined)
-        with watched():
-            deviation = from_honest_only(self.engine.defense, step.pieces, honest, step.start, combined)
+        deviation = from_honest_only(self.engine.defense, step.pieces, honest, step.start, combined)
         self._check_owners(record, combined)
         bound = "no bound" if deviation.bound is None else f"bound {deviation.bound:.4g}"
         tell(f"{matched}; distance from the honest-only aggregate {deviation.distance:.4g}, {bound}")

@@ -9,6 +9,7 @@ A slice's cannot: it rests on all of the step's pieces, whose room the next seal
 """
 
 import asyncio
+import math
 import os
 from collections import deque
 from collections.abc import Callable
@@ -98,7 +99,7 @@ class Referees:
             "audit": Repeats(matched_calls) if spec.has_own_gradient else None,
             "slice": Repeats() if plugin_files_of(spec.defense) else None,
         }
-        self._last_step = spec.steps
+        self._last_step, self._has_own_gradient = spec.steps, spec.has_own_gradient
         self._trailing: _Job | None = None  # to be made again for as long as repeats are owed
         self._most_trailing = 1  # referees
 
@@ -174,9 +175,14 @@ class Referees:
                     self._switchboard.ask(job, index, job.live.request.number, encode(job.live.request))
                     self._queue.remove(job)
                     job.started_at = self._loop.time()
-                    job.clock = HangClock(hang_limit_s() * self._scale)
+                    job.clock = HangClock(self._limit_s(job))
                     self._busy[index] = job
                     self._loop.call_soon(self._switchboard.flush)
+
+    def _limit_s(self, job: _Job) -> float:
+        """Our own code may compute for any time, and a defense plug-in's process has its own clock."""
+        is_theirs = self._has_own_gradient and job.live.request.claim.kind == "audit"
+        return hang_limit_s() * self._scale if is_theirs else math.inf
 
     def _take_back(self, index: int) -> None:
         job = self._busy.pop(index)
