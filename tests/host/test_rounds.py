@@ -80,11 +80,11 @@ class Moment:
             def on_guessed(built):
                 on_built(built)
                 seal.set_result(
-                    Sealed(self.entries, [], lambda *_: None, self.reported.append, lambda _: None)
+                    Sealed(self.entries, [], lambda *_: None, self.reported.append, lambda _: None, _raise)
                 )
 
             if not is_guessed:
-                seal.set_result(Sealed(self.entries, [], lambda *_: None, on_built, lambda _: None))
+                seal.set_result(Sealed(self.entries, [], lambda *_: None, on_built, lambda _: None, _raise))
             version, copies = (
                 Version(self.chain_state, arena.share(self.state)),
                 {w: (ranks[w], 0) for w in self.held},
@@ -156,3 +156,7 @@ def test_hosts_that_presume_wrongly_take_none_of_each_others_frames(size):
             group.begin_gather(said.decode(), [np.ones(1)])()
 
     Team(Layout(64, 64), size).run(work)
+
+
+def _raise(failure):
+    raise failure.exception()

@@ -292,7 +292,7 @@ class Node:
         self._world.recomputable.require(
             contents_of(seal.entries) == seal.contents, "a host has other entries"
         )
-        self.runner.combine(begin, version, seal, partial(self._on_host_seal, seal.ticket))
+        self.runner.combine(begin, version, seal, partial(self._on_host_seal, seal.ticket), None)
         self._decided(seal.ticket, self.runner._unnoted[-1], "combines")
 
     def _decided(self, ticket, job, course):

@@ -211,6 +211,8 @@ class Agent:
                 self.relay.on_recompute(message)
             case Propose():
                 host.on_propose(message)
+                if (host_seal := host.host_seal_of(message.ticket)) and host_seal.failure:  # after its report
+                    self.on_failure(host_seal.failure)
             case Serve(propose):
                 if host_seal := host.host_seal_of(propose.ticket):
                     host_seal.on_serve(propose)

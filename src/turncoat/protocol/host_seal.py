@@ -34,6 +34,7 @@ from turncoat.protocol.messages import (
     Propose,
     Report,
     Seal,
+    SealFailed,
     Stored,
 )
 from turncoat.protocol.placement import assign_owners, ownerless_runs
@@ -93,6 +94,7 @@ class HostSeal:
         self._remind_at = ports.now() + Timing.stall_s / 2
         self._built: Built | None = None
         self._note: bytes | None = None
+        self.failure: Status | None = None  # of a plug-in. The seal is then not reported, if it is not yet
         self._winding_up = ""  # what alone the report still waits for
 
         self._storing = storing
@@ -217,6 +219,11 @@ class HostSeal:
     def on_noted(self, note: bytes) -> None:
         self._note = note
         self._advance()
+
+    def on_failure(self, status: Status) -> None:
+        if not self.failure:
+            self.failure = status
+            self._tell(SealFailed(self.ticket, status))
 
     def on_propose(self, propose: Propose) -> Version:
         assert self.candidate and self._built, "the leader proposes only after this host's report"
@@ -348,7 +355,7 @@ class HostSeal:
         if self._answers and not self._peers:
             self._tell(Heard(self.ticket, self._answers))
             self._answers = []
-        if self.stage != Stage.CANDIDATE or self._note is None or not self._is_checked:
+        if self.stage != Stage.CANDIDATE or self._note is None or not self._is_checked or self.failure:
             return
         if self._peers or self._owners:
             if not self._awaits(chain(self._peers, (worker for worker, _ in self._owners))):

@@ -7,6 +7,7 @@ A step passes three stages, each of which takes the steps in order: it is sealed
 
 - Steps are sealed early, on the guess that those still to be judged convict nobody. Nobody is asked to check
   such a seal until its turn, so no worker can learn a draw and then have it dropped.
+- A plug-in's failure on a seal ends the run only if the audits would have let that seal stand.
 - Records wait as proposals for the keepers and etcd. A new attempt drops them. So whatever must last waits
   until there are none: a conviction, the run's end, and any attempt that no fault forces.
 """
@@ -44,6 +45,7 @@ from turncoat.protocol.messages import (
     Recomputed,
     Report,
     Seal,
+    SealFailed,
     Stored,
     Ticket,
     ToLeader,
@@ -269,6 +271,10 @@ class Leader:
         match message:
             case Fail():
                 self._end(message.status)
+            case SealFailed():
+                for each in (leader_seal, *self._early):
+                    if each and each.ticket == message.ticket and each.stage < Stage.HASHING:
+                        each.failure = each.failure or message.status
             case Found() if message.step == self._head + 1 and self._spec.exchange.late == "drop":
                 self._found.append(message)
             case Arrived() if message.attempt == attempt and message.step > self._head:
@@ -409,13 +415,17 @@ class Leader:
             self._gather(case, input_deadline)
         elif self._leader_seal is None and self._may_close_ahead(case, input_deadline):
             self._leader_seal = self._close(case, input_deadline)
+        if self._leader_seal and self._leader_seal.failure and self._spec.exchange.late == "drop":
+            case.give_up_on_peers()  # whose deadline follows from a candidate
         self._audit(case)
         self._judge(case, input_deadline)
         self._look_ahead()
 
     def _judge(self, case: Case, input_deadline: InputDeadline) -> None:
         leader_seal = self._leader_seal
-        if not (leader_seal and leader_seal.stage == Stage.REPORTED and case.settled):
+        if not (
+            leader_seal and (leader_seal.stage == Stage.REPORTED or leader_seal.failure) and case.settled
+        ):
             return
         if case.convictions and self._proposals:
             return
@@ -424,6 +434,8 @@ class Leader:
             self._end(Status("failed", objection))
         elif case.must_reseal:
             self._reseal(case, input_deadline)
+        elif leader_seal.failure:
+            self._end(leader_seal.failure)
         elif stores_snapshot(self._spec, case.step):
             self._hash_snapshot(leader_seal, case)
         else:

@@ -8,6 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from turncoat.protocol.audit import NOT_REPEATABLE, Case, NotRepeatable
+from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import Attempt, Begin, Ping, Propose, Report, Serve, Stored, Ticket, as_bits
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import COPY_PERIOD, ChainState, encode_lab, encode_record
@@ -53,6 +54,7 @@ class LeaderSeal:
         self.refusals: dict[int, str] = {}
         self._receiving: set[int] = set()  # those of them to which files are still moving
         self.at_work: dict[int, str] = {}  # by machine, what its last `AtWork` said
+        self.failure: Status | None = None  # the first that a host has told
         self.next_case: Case | None = None  # on top of its candidate
         self.is_overtaken = False  # by a preview or a seal of that, which a conviction here would make void
         self.record_hash: bytes | None = None  # once proposed

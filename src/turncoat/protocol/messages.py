@@ -325,6 +325,13 @@ class Stored(Tagged, frozen=True):
     moving: bool = False  # more of the step's inputs have just reached the keeper
 
 
+class SealFailed(Tagged, frozen=True):
+    """A plug-in raised or hung on this seal. That ends the run unless the audits find a false input in it."""
+
+    ticket: Ticket
+    status: Status
+
+
 class Fail(Tagged, frozen=True):
     """The run's own code raised, hangs or does not repeat itself."""
 
@@ -332,5 +339,5 @@ class Fail(Tagged, frozen=True):
 
 
 ToHost = Prepare | Begin | Preview | Seal | Relayed | Recompute | Propose | Serve | Finish | Committed
-ToLeader = Prepared | Arrived | AtWork | Combining | Heard | Recomputed | Report | Stored | Fail
+ToLeader = Prepared | Arrived | AtWork | Combining | Heard | Recomputed | Report | Stored | SealFailed | Fail
 Message = Ping | Probe | Vitals | Trial | Found | ToHost | ToLeader

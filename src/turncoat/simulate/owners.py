@@ -9,10 +9,15 @@ from msgspec.structs import replace
 
 from turncoat.defenses.pieces import Array
 from turncoat.defenses.plans import redo_slice
+from turncoat.process.clean_process import unwatched
 from turncoat.protocol.statements import Signed, Statement, hash_of
 from turncoat.replay.engine import Engine, Place
+from turncoat.spec.errors import Hindered, PluginError, as_reason
+from turncoat.spec.layout import Floats
 
 SLICES_AT_ONCE = 16  # for one process, since the plans travel with each batch
+
+Said = tuple[Signed | None, str]  # and the error of the owner's script, if any
 
 
 class _Batch(Struct, array_like=True):
@@ -28,7 +33,7 @@ class Owners:
 
     def begin(
         self, workers: Sequence[int], plans: Sequence[Array], claims: Sequence[Statement]
-    ) -> Callable[[], list[Signed | None]]:
+    ) -> Callable[[], list[Said]]:
         """Return what waits for each claim's signer to speak about the inputs of `workers`."""
         place, packed = (
             self._engine.place_of(workers),
@@ -43,28 +48,34 @@ class Owners:
         ]
         finish = self._engine.pool.start(self.answer, batches)
 
-        def in_order() -> list[Signed | None]:
+        def in_order() -> list[Said]:
             answers = (signed for done in finish() for signed in done.result)
             said = dict(zip(chain(*by_slice.values()), answers, strict=True))
             return [said[claim] for claim in claims]
 
         return in_order
 
-    def answer(self, batch: _Batch) -> list[Signed | None]:
+    def answer(self, batch: _Batch) -> list[Said]:
         """Runs in the pool."""
-        engine, answers = self._engine, []
+        engine, answers = self._engine, list[Said]()
         plans = [np.frombuffer(data, dtype).reshape(shape) for dtype, shape, data in batch.plans]
         for run in _runs(batch.claims) if self._joins else ([index] for index in batch.claims):
             step = batch.claims[run[0]][0].step
             pieces, start = engine.read(batch.place, range(run[0], run[-1] + 1))
-            honest = redo_slice(engine.defense, pieces, start, step, plans)
+            with unwatched():
+                honest = redo_slice(engine.defense, pieces, start, step, plans)
             for index, truth in zip(run, honest.reshape(len(run), -1), strict=True):
-                for claim in batch.claims[index]:
-                    result = engine.conducts[claim.signer].own(step, truth)
-                    answers.append(
-                        None if result is None else self._say(replace(claim, result=hash_of(result)))
-                    )
+                answers += [self._own(claim, truth) for claim in batch.claims[index]]
         return answers
+
+    def _own(self, claim: Statement, truth: Floats) -> Said:
+        try:
+            result = self._engine.conducts[claim.signer].own(claim.step, truth)
+            return None if result is None else self._say(replace(claim, result=hash_of(result))), ""
+        except Hindered:
+            raise
+        except PluginError as error:
+            return None, as_reason(str(error)) or "its script failed"
 
 
 def _runs(slices: Iterable[int]) -> Iterator[list[int]]:

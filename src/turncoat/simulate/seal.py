@@ -5,20 +5,24 @@ next inputs beside the lab's measurements. Answers come in one order, so records
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
+from turncoat.defenses import Combined
 from turncoat.defenses.plans import Planning
-from turncoat.host.aggregation.step import hash_slices
-from turncoat.process.clean_process import watched
+from turncoat.host.aggregation.step import Step, hash_slices
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.host import Host
+from turncoat.protocol.host_seal import HostSeal
+from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import Seal
 from turncoat.protocol.ports import Built
 from turncoat.protocol.statements import Signed, Statement
 from turncoat.replay.engine import Engine
 from turncoat.simulate.referees import Referees
 from turncoat.simulate.voices import Voices
+from turncoat.spec.errors import Hindered, PluginError
 from turncoat.worker.hooks import Sent
 
 
@@ -36,42 +40,55 @@ class SealWork:
 
     def stages(self, host: Host, go_ahead: Callable[[], None]) -> Iterator[bool]:
         """Yields for the leader's turn. `go_ahead` is called if nobody can be convicted any more."""
-        engine, host_seal = self._engine, host.host_seal_of(self._seal.ticket)
+        host_seal = host.host_seal_of(self._seal.ticket)
         assert host_seal
-        step, planning = engine.next_step(self.workers), Planning()
+        step = self._engine.next_step(self.workers)
+        combined = self._build(host_seal, step)
+        for claim in self.audits:
+            host_seal.on_peer(claim.signer, self._audit(claim))
+        yield True
+
+        if combined is None or host_seal.failure:
+            return
+        if not self.disputed:  # else the note goes first, and with it the owners' convictions
+            while self._referees.deliver(host):
+                yield True
+            if not self._referees.doubted:
+                go_ahead()
+        with _failing(host_seal):
+            host_seal.on_noted(step.note(self._sent, combined))
+        yield True
+
+    def _build(self, host_seal: HostSeal, step: Step) -> Combined | None:
+        """If a plug-in fails, the pool's batch still ends, since the audits go on."""
+        engine, planning, combined, built = self._engine, Planning(), None, None
         step.pieces.link = planning
         finish_audits = self._referees.begin(claim.subject for claim in self.audits)
-        with watched():
+        with _failing(host_seal):
             combined = step.combine(engine.twins_in(self._seal.entries))
         finish_audits()
+        if combined is None:
+            return None
 
         host_seal.on_combined(step.pieces.slices)
         finish_owners = self._voices.owners.begin(self.workers, planning.plans, self.slices)
         step.pieces.link = None
-        state = engine.next_state(step, self._seal.entries, combined)
-        with watched():
-            built = step.build(state, combined, took_s=0.0)
+        with _failing(host_seal):
+            built = step.build(engine.next_state(step, self._seal.entries, combined), combined, took_s=0.0)
+        answers = finish_owners()
+        if built is None:
+            return None
         host_seal.on_built(built)
-        for claim, signed in zip(self.slices, finish_owners(), strict=True):
+        for claim, (signed, error) in zip(self.slices, answers, strict=True):
+            if error:
+                host_seal.on_failure(Status("failed", error))
             self._expect_truth(signed, built)
             host_seal.on_owner(claim.signer, claim.subject, signed)
         if self.disputed or self.ownerless or not engine.defense.is_run_twice:
             self._combine_again(built, host_seal.on_slice_rechecked)
         for slices in self.ownerless:
             host_seal.on_stood_in(slices, len(slices))
-        for claim in self.audits:
-            host_seal.on_peer(claim.signer, self._audit(claim))
-        yield True
-
-        if not self.disputed:  # else the note goes first, and with it the owners' convictions
-            while self._referees.deliver(host):
-                yield True
-            if not self._referees.doubted:
-                go_ahead()
-        with watched():
-            note = step.note(self._sent, combined)
-        host_seal.on_noted(note)
-        yield True
+        return combined
 
     def _expect_truth(self, signed: Signed | None, built: Built) -> None:
         """An owner without a script is a clean process too, so contradicting it finds no liar."""
@@ -90,7 +107,17 @@ class SealWork:
 
     def _audit(self, claim: Statement) -> Signed | None:
         truth = self._referees.truth(claim.subject)
-        with watched():
-            conduct = self._engine.conducts[claim.signer]
-            digest = conduct.audit(claim.step, claim.subject, claim.result, lambda: truth)
+        conduct = self._engine.conducts[claim.signer]
+        digest = conduct.audit(claim.step, claim.subject, claim.result, lambda: truth)
         return None if digest is None else self._voices.say(replace(claim, result=digest))
+
+
+@contextmanager
+def _failing(host_seal: HostSeal) -> Iterator[None]:
+    """A plug-in's error inside ends the run only if the seal stands."""
+    try:
+        yield
+    except Hindered:
+        raise
+    except PluginError as error:
+        host_seal.on_failure(Status("failed", str(error)))

@@ -32,6 +32,7 @@ from turncoat.protocol.messages import Attempt, Begin, Preview, Seal, Ticket
 from turncoat.protocol.participation import undrawn
 from turncoat.protocol.ports import Built, Version
 from turncoat.spec.layout import Bytes
+from turncoat.system.failures import Failure
 from turncoat.worker.hooks import Phase, Seen
 
 MANY_INPUTS = 64  # with fewer, one of several hosts has too little in its loop to slow a step's thread
@@ -133,7 +134,12 @@ class Runner:
         intake.after_drafts(show)
 
     def combine(
-        self, begin: Begin, version: Version, seal: Seal, tell_host_seal: Callable[..., None]
+        self,
+        begin: Begin,
+        version: Version,
+        seal: Seal,
+        tell_host_seal: Callable[..., None],
+        on_failed: Callable[[Failure], None],
     ) -> None:
         """`tell_host_seal` calls a method of the seal's `HostSeal` with arguments, if that still exists."""
         step = version.chain_state.step + 1
@@ -180,7 +186,7 @@ class Runner:
         report = job.reporter
         # Once the peers are named, and not yet woken.
         self._jobs.later(0, self._at, step, "audit")
-        reports = report(on_combined, waits=False), report(on_built), report(on_noted)
+        reports = report(on_combined, waits=False), report(on_built), report(on_noted), report(on_failed)
         result = Sealed(seal.entries, sent, *reports)
         if guess and not exchange:
             guess.on_sealed(result)

@@ -19,6 +19,7 @@ from turncoat.protocol.messages import Attempt, Ticket
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of
 from turncoat.spec.layout import Bytes
+from turncoat.system.failures import Failure
 from turncoat.worker.frames import Answer, AuditRequest, SliceRequest
 
 PACKING_THREADS = 2
@@ -65,6 +66,8 @@ class AuditRequests:
 
     def abandon(self) -> None:
         self.handouts.clear()
+        for live in self._live.values():
+            live.on_error = live.on_error and (lambda _: None)
         self.dismiss()
 
     def dismiss(self) -> None:
@@ -119,14 +122,19 @@ class AuditRequests:
         else:
             self._borrowers[key] = ask
 
-    def ask_owners(self, ticket: Ticket, claims: Sequence[Statement], then: Hearer) -> None:
+    def ask_owners(
+        self, ticket: Ticket, claims: Sequence[Statement], then: Hearer, on_error: Callable[[Failure], None]
+    ) -> None:
+        """`on_error` hears of a script that raises, however late, unless the seal was abandoned."""
         self._services.host_workers.flush()  # the audits, after which a referee may have to follow
         self._lent = {lent: data for lent, data in self._lent.items() if lent.ticket >= ticket}
         self._handed_out = self.handouts.pop(ticket)
         self._claims += claims
         on_answer = partial(self._on_answer, then)
         firsts = {claim.subject: claim for claim in reversed(claims)}
-        self._ask([self._slice(claim, on_answer, firsts[claim.subject] is claim) for claim in claims])
+        self._ask(
+            [self._slice(claim, on_answer, firsts[claim.subject] is claim, on_error) for claim in claims]
+        )
 
     def recheck_slice(self, step: int, index: int, then: Callable[[bytes], None]) -> None:
         claim = Statement("slice", -1, step, NOTHING, index, NOTHING, NOTHING)
@@ -209,12 +217,16 @@ class AuditRequests:
         return Live(request, (version.state, momentum), on_answer)
 
     def _slice(
-        self, claim: Statement, on_answer: Callable[[Live, Answer], None], is_first: bool = True
+        self,
+        claim: Statement,
+        on_answer: Callable[[Live, Answer], None],
+        is_first: bool = True,
+        on_error: Callable[[Failure], None] | None = None,
     ) -> Live:
         handout = self._handed_out[claim.subject]
         handout = handout if is_first else handout.for_others or handout
         request = SliceRequest(next(self._services.host_workers.numbers), claim, handout.work)
-        return Live(request, handout.holds, on_answer)
+        return Live(request, handout.holds, on_answer, on_error=on_error)
 
     def _on_answer(self, then: Hearer, live: Live, answer: Answer) -> None:
         del self._live[answer.number]

@@ -87,12 +87,20 @@ class BasePorts:
         return self.agent.lead is not None and self.agent.host.step >= self.agent.lead.step
 
     def _fail(self, reason: Failure | str) -> None:
-        """A machine's own disk fails no run. Not on another thread, or a step could commit meanwhile.
+        """Not on another thread, or a step could commit meanwhile."""
+        if not self._has_failed:
+            status, self._has_failed = self._status_for(reason), True
+            self.agent.on_failure(status)
 
-        A mere sentence is the host's own verdict on the experiment.
-        """
-        if self._has_failed:
-            return
+    def _fail_seal(self, ticket: Ticket, failure: Failure) -> None:
+        """For a seal that has not been abandoned. Until it is proposed, the audits may yet discard it."""
+        if (host_seal := self.agent.host.host_seal_of(ticket)) and not host_seal.proposed:
+            host_seal.on_failure(self._status_for(failure))
+        else:
+            self._fail(failure)
+
+    def _status_for(self, reason: Failure | str) -> Status:
+        """A machine's own disk fails no run. A mere sentence is the host's own verdict on the experiment."""
         failure = reason if isinstance(reason, Failure) else Failure(as_reason(reason))
         try:
             require_working(self._config.folder)
@@ -102,8 +110,7 @@ class BasePorts:
             os._exit(exit_code(error))
         if failure.blame == "machine":  # as for another disk. The run ends once all machines say so
             self._leave(failure.text)
-        self._has_failed = True
-        self.agent.on_failure(Status("failed", failure.text))
+        return Status("failed", failure.text)
 
     def _as_leader(self, handler: Callable[..., None], *args: Any) -> None:
         """Call a handler, and count its processor time if this machine leads."""

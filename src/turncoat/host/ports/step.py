@@ -130,7 +130,13 @@ class StepPorts(LedgerPorts):
 
     def combine(self, begin: Begin, version: Version, seal: Seal) -> None:
         if self._may_work():
-            self._runner.combine(begin, version, seal, partial(self._on_host_seal, seal.ticket))
+            self._runner.combine(
+                begin,
+                version,
+                seal,
+                partial(self._on_host_seal, seal.ticket),
+                partial(self._fail_seal, seal.ticket),
+            )
 
     def _may_work(self) -> bool:
         """A host that would only crash again must live until the leader has heard why."""
@@ -150,7 +156,10 @@ class StepPorts(LedgerPorts):
         host_seal = self.agent.host.host_seal_of(ticket)  # its requests are withdrawn before it goes
         assert host_seal
         self._audit_requests.ask_owners(
-            ticket, claims, lambda claim, signed: host_seal.on_owner(claim.signer, claim.subject, signed)
+            ticket,
+            claims,
+            lambda claim, signed: host_seal.on_owner(claim.signer, claim.subject, signed),
+            partial(self._fail_seal, ticket),
         )
 
     def recheck_slice(self, ticket: Ticket, index: int) -> None:

@@ -5,6 +5,8 @@ that it has been sent stays whole after it is withdrawn, until the worker answer
 does once it is through with all that came before. It is sent nothing else meanwhile.
 """
 
+from collections.abc import Callable
+
 from turncoat.system.failures import Failure
 from turncoat.system.family import is_paused
 from turncoat.system.hangs import hang_limit_s
@@ -13,6 +15,8 @@ from turncoat.worker.frames import Answer, Request, SliceRequest
 LOOK_S = 0.5
 PATIENCE = 10  # times the hang limit, for a hook that holds the GIL and so cannot be reported by its worker
 MAX_DEATHS = 8  # in a row, each with a request in hand
+
+OnError = Callable[[Failure], None]
 
 
 def script_error(request: Request, answer: Answer) -> Failure:
@@ -32,12 +36,13 @@ class RollCall:
         self.number = 0  # of the call that is awaited, if any
         self.postponed: list[int] = []  # the numbers of the requests that wait for its answer
         self.is_excused = False
-        self._overdue: dict[int, tuple[Request, object]] = {}  # with the blocks that each refers to
+        self._overdue: dict[int, tuple[Request, object, OnError]] = {}  # with the blocks that each refers to
         self._waited_s = self._looked_s = 0.0
 
-    def keep(self, request: Request, holds: object) -> None:
+    def keep(self, request: Request, holds: object, on_error: OnError) -> None:
         """A slice's blocks are a whole step's pieces, which are too large to keep. The slate says so."""
-        self._overdue[request.number] = request, None if isinstance(request, SliceRequest) else holds
+        holds = None if isinstance(request, SliceRequest) else holds
+        self._overdue[request.number] = request, holds, on_error
 
     def on_input(self) -> None:
         self._deaths = 0
@@ -46,14 +51,13 @@ class RollCall:
         self._deaths = 0
         self._reset()
 
-    def on_late(self, answer: Answer) -> Failure | str:
-        """This and the next two return why the run must end, if it must."""
-        request, _ = self._overdue.get(answer.number, (None, None))
-        if request is None:
-            return ""
-        return answer.error and script_error(request, answer)
+    def on_late(self, answer: Answer) -> None:
+        if answer.error and answer.number in self._overdue:
+            request, _, on_error = self._overdue[answer.number]
+            on_error(script_error(request, answer))
 
     def on_new_process(self, had_live: bool) -> str:
+        """This and the next return why the run must end, if it must."""
         self._deaths += not self.is_killed and (had_live or bool(self._overdue))
         self.is_killed = False
         self._reset()

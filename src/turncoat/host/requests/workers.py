@@ -15,7 +15,9 @@ from typing import Any, get_args
 from msgspec import Struct
 from msgspec.structs import replace
 
+from turncoat.host.requests.candidate_watch import CandidateWatch
 from turncoat.host.requests.children import Child, ForkServer
+from turncoat.host.requests.footing import Footing
 from turncoat.host.requests.roll_call import RollCall, script_error
 from turncoat.host.requests.script_watch import ScriptWatch
 from turncoat.host.requests.sleep_watch import SleepWatch
@@ -23,7 +25,8 @@ from turncoat.kernels._switchboard import ANSWERED, CLOSED, FLOODS, SENT
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.ports import Version
-from turncoat.protocol.statements import Kind, Signed
+from turncoat.protocol.record import ChainState
+from turncoat.protocol.statements import Kind, Signed, Statement
 from turncoat.spec.errors import Hindered, Unanswered, Wavers
 from turncoat.system.failures import Failure
 from turncoat.system.family import processor_ns
@@ -44,6 +47,7 @@ class Live(Struct, eq=False, gc=False):
     on_answer: Callable[["Live", Answer], None]
     intake: tuple[Any, ...] = ()  # for an input: how the switchboard is to examine it
     withdrawn: bool = False  # may also become true while its answer is being checked
+    on_error: Callable[[Failure], None] | None = None  # for a script's, if that counts only with its seal
 
     @property
     def worker(self) -> int:
@@ -61,6 +65,7 @@ class _Member:
     roll_call: RollCall | None  # if its attack is a plug-in
     watch: ScriptWatch | None  # if it has any attack
     sleep: SleepWatch | None  # if it has none, and the model or the loss is a plug-in
+    on_candidate: CandidateWatch | None  # if a researcher's code takes part in its inputs
     live: dict[int, Live] = field(default_factory=dict)  # by number
 
 
@@ -88,8 +93,7 @@ class Workers:
         self._watched: dict[int, _Member] = {}  # those with either watch
         self._called: dict[int, RollCall] = {}  # by worker, until it answers
         self._on_all_present: Callable[[], None] | None = None
-        self._failure: tuple[int, Failure | str] | None = None  # the step, and why the run must end
-        self._recorded = 0
+        self._footing, self._longest_input_s = Footing(self._fail_for), 0.0
         self._is_flush_due, self._unseen_s = False, 0.0
         self.numbers = itertools.count(1)
         switchboard.listen(Answer, self._on_news)
@@ -116,6 +120,7 @@ class Workers:
                 RollCall(worker) if has_plugin else None,
                 ScriptWatch(worker, self._slate_of(worker), has_plugin) if start.script else None,
                 SleepWatch(worker, self._slate_of(worker)) if self._may_sleep and not start.script else None,
+                CandidateWatch(self._slate_of(worker)) if has_plugin or self._may_sleep else None,
             )
         self._fork_server.changes += 1
         self._watched = {w: member for w, member in self._members.items() if member.watch or member.sleep}
@@ -137,13 +142,17 @@ class Workers:
         self._bulletin.post(version.chain_state.step, version.record_hash, version.model_hash)
         if len(self._bulletin) % TELL_STEPS == 0:
             self.tell_everyone()
-        self.on_recorded(version.chain_state.step)
 
-    def on_recorded(self, step: int) -> None:
+    def on_recorded(self, chain_state: ChainState, expelled: Collection[int], is_committed: bool) -> None:
         """This step is proposed or committed."""
-        self._recorded = max(self._recorded, step)
-        if self._failure:
-            self._fail_in(*self._failure)
+        self._footing.on_recorded(chain_state, expelled, is_committed)
+        for member in self._watched.values():
+            if (watch := member.on_candidate) and (watch.in_vain or watch.put_off):
+                confirms, bears = self._footing.confirms, self._footing.bears
+                watch.in_vain = {n: claim for n, claim in watch.in_vain.items() if not confirms(claim)}
+                lives = [member.live[number] for number in watch.put_off if number in member.live]
+                watch.put_off = [live.request.number for live in lives if not bears(live.request.claim)]
+                self.ask(live for live in lives if bears(live.request.claim))
 
     @property
     def listeners(self) -> list[int]:
@@ -188,10 +197,14 @@ class Workers:
         is_in_hand = self._switchboard.withdraw(worker, number) == SENT
         if member := self._members.get(worker):
             member.live.pop(number, None)
+            claim = live.request.claim
+            if is_in_hand and member.on_candidate and not self._footing.bears(claim):
+                member.on_candidate.in_vain[number] = claim
             if is_in_hand and member.roll_call:
                 if isinstance(live.request, SliceRequest):
                     self._slate_of(worker).on_withdrawn(number)
-                member.roll_call.keep(live.request, live.holds)
+                on_error = live.on_error or partial(self._on_late_error, member, number, claim)
+                member.roll_call.keep(live.request, live.holds, on_error)
                 self._call(worker)
 
     def _on_news(self, worker: int, live: Live | int | None, answer: Answer) -> None:
@@ -208,6 +221,9 @@ class Workers:
             member.watch.on_answer()
         if member.roll_call and live.intake:
             member.roll_call.on_input()
+        if member.on_candidate and live.intake and not live.withdrawn:
+            member.on_candidate.in_vain.clear()
+            self._longest_input_s = max(self._longest_input_s, member.on_candidate.time_of(answer.number))
         if answer.error:
             self._on_error(member, live, answer)
         if not live.withdrawn:
@@ -220,7 +236,7 @@ class Workers:
         elif notice == FLOODS:
             self._on_flood(worker)
         elif roll_call and answer.number != roll_call.number:
-            self._fail_for(roll_call.on_late(answer))
+            roll_call.on_late(answer)
         elif roll_call:
             if member.watch:
                 member.watch.on_answer()
@@ -231,23 +247,22 @@ class Workers:
         """An error in a scripted worker is the lab's own. Any other worker's is only its absence, unless
         its machine hinders it, its repeater hangs, or one batch gave two inputs: no referee need see those.
         """
-        claim = live.request.claim
+        fail = partial(self._footing.fail_if_borne, claim := live.request.claim)
         if member.watch:
-            self._fail_in(claim.step, script_error(live.request, answer))
+            (live.on_error or fail)(script_error(live.request, answer))
         elif answer.failure.is_a(Hindered):
             self._fail(answer.failure)
         elif answer.failure.is_a(Wavers) and not live.withdrawn:
             what = f"worker {claim.signer} got two results for one batch at step {claim.step}"
-            self._fail_in(claim.step, answer.failure.saying(f"the model {NOT_REPEATABLE}: {what}"))
+            fail(answer.failure.saying(f"the model {NOT_REPEATABLE}: {what}"))
         elif answer.failure.is_a(Unanswered) and not live.withdrawn:
-            self._fail_in(claim.step, answer.failure)
+            fail(answer.failure)
 
-    def _fail_in(self, step: int, reason: Failure | str) -> None:
-        """Inputs are asked for early, and the run must not end without the sound step under them."""
-        if step <= self._recorded + 1:
-            self._fail(reason)
-        elif not self._failure or step < self._failure[0]:
-            self._failure = step, reason
+    def _on_late_error(self, member: _Member, number: int, claim: Statement, failure: Failure) -> None:
+        if member.on_candidate and number in member.on_candidate.in_vain:
+            self._footing.fail_if_confirmed(claim, failure)
+        else:
+            self._fail(failure)
 
     def _on_new_process(self, worker: int, had_live: bool) -> None:
         if (member := self._members.get(worker)) is None:
@@ -258,6 +273,12 @@ class Workers:
             self._stop_calling(worker)
             member.roll_call.is_killed |= member.child.was_killed
             self._fail_for(member.roll_call.on_new_process(had_live))
+        if watch := member.on_candidate:
+            watch.in_vain.clear()
+            for number, live in member.live.items() if had_live else ():
+                if not (self._footing.bears(live.request.claim) or number in watch.put_off):
+                    self._switchboard.withdraw(worker, number)
+                    watch.put_off.append(number)
         self._on_started()
 
     # Scripts and plug-ins
@@ -277,6 +298,7 @@ class Workers:
         if not member.watch.slate.is_up_to_script(number) and member.watch.is_running(member.child.pid):
             return True
         is_postponed = worker in self._called and number in self._called[worker].postponed
+        is_postponed |= bool(member.on_candidate and number in member.on_candidate.put_off)
         return not is_postponed and self._switchboard.state(worker, number) == ANSWERED
 
     def is_withheld(self, live: Live) -> bool:
@@ -315,13 +337,29 @@ class Workers:
     def _look(self, gap_s: float) -> None:
         all_ns = cache(lambda: sum(processor_ns(pid) or 0 for pid in self.pids.values()))
         for worker, member in self._watched.items():
-            if member.sleep:
+            if self._watch_candidate(member, gap_s):
+                pass
+            elif member.sleep:
                 self._fail_for(member.sleep.on_tick(gap_s, member.child.pid))
             elif member.live and (watch := member.watch):
                 if all(map(watch.slate.is_up_to_script, member.live)):
                     watch.on_answer()
                 elif not self._switchboard.is_queued(worker):
                     self._fail_for(watch.on_tick(gap_s, member.child.pid, all_ns))
+
+    def _watch_candidate(self, member: _Member, gap_s: float) -> bool:
+        """Whether an honest worker is computing on one, where nothing else judges it."""
+        if not ((watch := member.on_candidate) and (pid := member.child.pid)):
+            return False
+        live = member.live.get(number := watch.look(gap_s))
+        if number not in watch.in_vain and (live is None or self._footing.bears(live.request.claim)):
+            return False
+        is_awaited = live is None or len(member.live) > 1  # for a later request
+        if is_awaited and watch.is_stuck(pid, self._longest_input_s):
+            if member.roll_call:
+                member.roll_call.is_killed = True
+            member.child.restart()
+        return member.sleep is not None
 
     def _call(self, worker: int) -> None:
         if (roll_call := self._members[worker].roll_call) and worker not in self._called:
