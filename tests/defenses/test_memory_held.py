@@ -4,15 +4,21 @@ import gc
 import tracemalloc
 import weakref
 from pathlib import Path
+from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import pytest
 
 from turncoat.defenses import Context, LocalPieces, combine, make_defense
 from turncoat.defenses.defense import RULES
+from turncoat.defenses.plans import Planning, redo_slice
 from turncoat.defenses.whole import distances_of
 from turncoat.kernels.parallel import set_threads, thread_count
+from turncoat.protocol.statements import Statement
+from turncoat.simulate.owners import Owners
 from turncoat.spec import spec_from_dict
+from turncoat.spec.layout import Layout
 
 PLUGINS = {
     "mean": "def defend(inputs, start):\n    return inputs.mean()",
@@ -63,3 +69,32 @@ def test_distances_between_pairs_take_a_few_triangles_however_many_stripes_there
     squares = (rows * rows).sum(axis=1)
     assert np.array_equal(found, squares[:, None] + squares - 2 * rows @ rows.T)
     assert len(pieces.stripes()) == 64 and peak < 3 * found.nbytes
+
+
+@pytest.mark.parametrize("table", [{"file": "pairs.py"}, {"name": "mean", "before": ["nnm"]}])
+def test_an_owner_makes_no_figure_for_every_pair(tmp_path, one_thread, table):
+    (tmp_path / "pairs.py").write_text(PLUGINS["pairs"])
+    defense = make_defense(spec_from_dict({"workers": 800, "steps": 3, "defense": table}, tmp_path), tmp_path)
+    layout, everyone = Layout(4, 256), np.arange(800)
+    values = np.random.default_rng(0).integers(-99, 99, (4, 800, 64), np.int8)
+    scales, start = np.ones((4, 800), np.float32), np.zeros((4, 64), np.float32)
+    pieces = LocalPieces(layout, range(4), values, scales, everyone, everyone, planning := Planning())
+    aggregate = combine(defense, pieces, start, Context()).aggregate
+    tracemalloc.start()
+    try:
+        redone = redo_slice(defense, pieces.part(1), start[1:2], 1, planning.plans)
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert redone.tobytes() == aggregate[1].tobytes() and peak < 3 * 800**2
+
+
+def test_a_simulation_s_owners_share_one_copy_of_the_plans():
+    engine, plans = Mock(cores=2), [np.arange(5.0), np.zeros((0, 3)), np.eye(500)[:, ::-1]]
+    engine.place_of.return_value = None
+    owners = Owners(engine, None)
+    owners.begin([], plans, [Statement("slice", at, 1, b"", at, b"", b"") for at in range(64)])
+    batches = engine.pool.start.call_args.args[1]
+    assert len(msgspec.msgpack.encode(batches)) < 10_000
+    for told, plan in zip(owners._read(*batches[-1].listing), plans, strict=True):
+        np.testing.assert_array_equal(told, plan, strict=True)

@@ -252,7 +252,7 @@ class Hook:
         if wanted & {"norms", "products"}:
             norms = measured["norms"] = whole.norms_of(pieces)
         if "products" in wanted:
-            measured["products"] = whole.cosines_of(pieces, norms) * np.outer(norms, norms)
+            measured["products"] = whole.cosines_of(pieces, norms, lambda each: each * np.outer(norms, norms))
         if wanted & {"root_products", "root_norm"}:
             measured["root_products"], measured["root_norm"] = whole.products_with(pieces, context.root)
         if "start" in wanted:

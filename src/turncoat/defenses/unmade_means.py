@@ -7,15 +7,17 @@ is that of its members on average, less their *spread*: their average squared di
 from collections.abc import Callable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Array, Doubles, Scope, total
 from turncoat.defenses.refining import refined
 from turncoat.defenses.rounding import EXACT, Rounding
-from turncoat.kernels.combine import Marks, add_within
+from turncoat.kernels.combine import Marks, add_within, unpack_subsets
 from turncoat.spec.layout import Floats
 
 MOST_SPREAD = 2.0**24  # times the least. Beyond it, taking one off may leave too few digits
+MEANS_AT_ONCE = 64  # whose members are unpacked, since every owner does that
 
 
 def spreads_of(distances: Array, marks: Marks) -> Doubles:
@@ -30,16 +32,16 @@ def spreads_of(distances: Array, marks: Marks) -> Doubles:
 class UnmadeMeans(LocalPieces):
     """Of whole vectors."""
 
-    def __init__(self, inputs: LocalPieces, marks: Marks, spreads: Doubles) -> None:
+    def __init__(self, inputs: LocalPieces, subsets: NDArray[np.uint32], spreads: Doubles) -> None:
         self.layout, self.slices, self.link = inputs.layout, inputs.slices, inputs.link
-        self.workers, self._size = inputs.workers, int(marks[0].sum())
-        self._inputs, self._marks, self._spreads = inputs, marks, spreads
+        self.workers, self._size = inputs.workers, int(unpack_subsets(subsets[:, :1], len(inputs)).sum())
+        self._inputs, self._subsets, self._spreads = inputs, subsets, spreads
 
     def decide_on_distances(
         self, scope: Scope, point: Callable[[], Floats | None], choose: Callable[[Doubles], Array]
     ) -> Array:
         def choose_from(distances: Doubles) -> Array:
-            members = total(np.where(self._marks, distances, 0)) / self._size
+            members = total(np.where(unpack_subsets(self._subsets, len(self)), distances, 0)) / self._size
             return choose(np.maximum(members - self._spreads, 0)[None])
 
         return self._inputs.decide_on_distances(scope, point, choose_from)
@@ -53,7 +55,11 @@ class UnmadeMeans(LocalPieces):
         scope: Scope = "whole",
     ) -> Floats:
         """Large inputs may cancel in a mean, so it is made as finely as its result needs."""
-        pulled = np.where(self._marks, weights.T / self._size, 0).sum(axis=0)[None]
+        pulled, shares = np.empty((0, len(self))), weights.T / self._size
+        for first in range(0, len(self), MEANS_AT_ONCE):
+            cut = slice(first, first + MEANS_AT_ONCE)
+            terms = np.where(unpack_subsets(self._subsets[:, cut], len(self)), shares[cut], 0)
+            pulled = np.vstack([pulled, terms]).sum(axis=0)[None]
 
         def add(rounding: Rounding) -> Floats:
             return self._inputs.weighted_sum(pulled, point, keep, rounding)

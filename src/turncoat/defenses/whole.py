@@ -93,11 +93,20 @@ def distances_of(pieces: LocalPieces, fine: bool = False) -> Doubles:
     return np.asarray(pieces.decide_on_pairs("whole", np.asarray, fine)[0])
 
 
-def cosines_of(pieces: LocalPieces, norms: Doubles | None = None) -> Doubles:
-    """(m, m), and 0 for an input of zeros. Brought to one length first, no input drowns another."""
+def cosines_of(
+    pieces: LocalPieces, norms: Doubles | None = None, then: Callable[[Doubles], Doubles] = np.asarray
+) -> Doubles:
+    """(m, m), and 0 for an input of zeros. Brought to one length first, no input drowns another.
+
+    The result is what `then` makes of them. Owners are told it, or each would make an (m, m) of its own.
+    """
     norms = norms_of(pieces) if norms is None else norms
-    distances = distances_of(pieces.scaled(over(np.ones(len(pieces)), norms)[None]))
-    return np.where(np.outer(norms > 0, norms > 0), 1 - distances / 2, 0)
+
+    def from_distances(distances: Doubles) -> Doubles:
+        return then(np.where(np.outer(norms > 0, norms > 0), 1 - distances / 2, 0))
+
+    alike = pieces.scaled(over(np.ones(len(pieces)), norms)[None])
+    return np.asarray(alike.decide_on_pairs("whole", from_distances, fine=False)[0])
 
 
 def products_with(pieces: LocalPieces, vector: Callable[[], Floats]) -> tuple[Doubles, float]:

@@ -78,5 +78,5 @@ def _nearest(count: int, context: Context, pieces: LocalPieces) -> Doubles:
         return lowest(widest_spread(distances, np.full(inputs, 1 / inputs))[1])
 
     if "drowned_offsets" not in context.flaws and (norms := norms_of(pieces)).max() > FAR * np.median(norms):
-        return lowest(ranks_beside_far(cosines_of(pieces, norms) * np.outer(norms, norms)))
+        return cosines_of(pieces, norms, lambda each: lowest(ranks_beside_far(each * np.outer(norms, norms))))
     return np.array(pieces.decide_on_pairs("whole", by_distances, context.fine_pairs)[0])

@@ -91,7 +91,7 @@ class NearestNeighbourMixing(Stage, frozen=True):
             return np.stack([pull_one(weights[k % len(weights)], subsets[k % len(subsets)]) for k in slices])
 
         if not np.isnan(spreads).any():
-            return Staged(UnmadeMeans(pieces, unpack_subsets(subsets[0], len(pieces)), spreads), pull)
+            return Staged(UnmadeMeans(pieces, subsets[0], spreads), pull)
         mixed = pieces.mixed(subsets, store)
         mixed.workers = pieces.workers
         return Staged(mixed, pull)
