@@ -27,6 +27,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [where-the-time-goes-on-one-computer](where-the-time-goes-on-one-computer.md) | What binds Zen 3, and how near are the kernels to its limit? |
 | [step-order](step-order.md) | In which order should a step's work get the cores, and how can that be measured? |
 | [data-plane](data-plane.md) | How near is a step to its roofline, and what did each change gain? |
+| [discarded-work](discarded-work.md) | When does a plug-in's error on a seal or a candidate count? |
 | [early-seal](early-seal.md) | Must a seal wait for the last commit? |
 | [trailing-commits](trailing-commits.md) | What must a step wait for? |
 | [leader-cost](leader-cost.md) | What does the protocol cost the leader? |

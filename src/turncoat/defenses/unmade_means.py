@@ -29,6 +29,16 @@ def spreads_of(distances: Array, marks: Marks) -> Doubles:
     return np.full(len(marks), np.nan)
 
 
+def pulled_to_members(subsets: NDArray[np.uint32], shares: Doubles) -> Doubles:
+    """For each of m inputs, the total share of those among the m packed subsets that it is in."""
+    pulled = np.empty((0, len(shares)))
+    for first in range(0, len(shares), MEANS_AT_ONCE):
+        cut = slice(first, first + MEANS_AT_ONCE)
+        terms = np.where(unpack_subsets(subsets[:, cut], len(shares)), shares[cut, None], 0)
+        pulled = np.vstack([pulled, terms]).sum(axis=0, keepdims=True)
+    return np.asarray(pulled[0])
+
+
 class UnmadeMeans(LocalPieces):
     """Of whole vectors."""
 
@@ -55,11 +65,7 @@ class UnmadeMeans(LocalPieces):
         scope: Scope = "whole",
     ) -> Floats:
         """Large inputs may cancel in a mean, so it is made as finely as its result needs."""
-        pulled, shares = np.empty((0, len(self))), weights.T / self._size
-        for first in range(0, len(self), MEANS_AT_ONCE):
-            cut = slice(first, first + MEANS_AT_ONCE)
-            terms = np.where(unpack_subsets(self._subsets[:, cut], len(self)), shares[cut], 0)
-            pulled = np.vstack([pulled, terms]).sum(axis=0)[None]
+        pulled = pulled_to_members(self._subsets, weights[0] / self._size)[None]
 
         def add(rounding: Rounding) -> Floats:
             return self._inputs.weighted_sum(pulled, point, keep, rounding)

@@ -14,8 +14,8 @@ from turncoat.defenses.neighbours import Distances, decide_on_neighbours, drown_
 from turncoat.defenses.pieces import Doubles, Scope
 from turncoat.defenses.rule import Honest, Stage, Staged
 from turncoat.defenses.store import Store
-from turncoat.defenses.unmade_means import UnmadeMeans, spreads_of
-from turncoat.kernels.combine import pack_buckets, pack_subsets, unpack_subsets
+from turncoat.defenses.unmade_means import UnmadeMeans, pulled_to_members, spreads_of
+from turncoat.kernels.combine import pack_buckets, pack_subsets
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Positive
 
@@ -83,12 +83,14 @@ class NearestNeighbourMixing(Stage, frozen=True):
         decision = decide_on_neighbours(pieces, scope, context, partial(drown_cut, count), choose)
         subsets, spreads = decision[:, :-2], decision[0, -2:].T.ravel().view(np.float64)
 
-        def pull_one(weights: Doubles, packed: NDArray[np.uint32]) -> Doubles:
-            return np.asarray((unpack_subsets(packed, len(pieces)) * (weights / count)[:, None]).sum(axis=0))
-
         def pull(weights: Doubles) -> Doubles:
             slices = range(max(len(weights), len(subsets)))
-            return np.stack([pull_one(weights[k % len(weights)], subsets[k % len(subsets)]) for k in slices])
+            return np.stack(
+                [
+                    pulled_to_members(subsets[k % len(subsets)], weights[k % len(weights)] / count)
+                    for k in slices
+                ]
+            )
 
         if not np.isnan(spreads).any():
             return Staged(UnmadeMeans(pieces, subsets[0], spreads), pull)
