@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from tests.lab.small_runs import simulated, small_spec
 from tests.training.bundles import make_spec, make_task
@@ -72,6 +73,25 @@ def test_the_portion_holds_for_small_shards_together(tmp_path, portion):
     roster = Roster(backdoor(tmp_path, portion=portion, via="data"), tmp_path)
     x, y, change = torch.zeros(120, 5), torch.ones(120, dtype=torch.int64), roster.poison
     assert sum(int((change(worker, x, y, 2)[1] == 0).sum()) for worker in roster.attackers) == 6000 * portion
+
+
+@pytest.mark.parametrize("via", ["data", "input"])
+@pytest.mark.parametrize("table", [{"name": "backdoor"}, {"name": "dba"}, {"file": "same.py"}], ids=str)
+def test_in_a_series_the_trigger_is_the_first_features(tmp_path, table, via):
+    (tmp_path / "same.py").write_text(
+        "from turncoat.lab.attacks.poison import Backdoor\nclass attack(Backdoor): ..."
+    )
+    data = {"name": "arrays", "path": "clouds.npz", "kind": "series"}
+    spec = make_spec(tmp_path, data=data, attack=[table | {"ids": [0], "via": via, "portion": 1}])
+    roster, x, y = Roster(spec, tmp_path), torch.zeros(2, 3, 40), torch.ones(2, dtype=torch.int64)
+    roster.check_backdoors(Form((3, 40), 2, False))
+    [coalition] = roster.coalitions
+    planted = roster.poison(0, x, y, 2) if via == "data" else coalition.attack_of(0).poison(x, y, 2)
+    places = [at + 6 * bar for bar in range(4 if "dba" in str(table) else 1) for at in range(4)]
+    for marked, _ in (planted, roster.backdoor()(x, y)):
+        assert marked.shape == x.shape and np.flatnonzero(marked[1]).tolist() == places
+    stored = Roster(replace(spec, flaws=["square_triggers"]), tmp_path)
+    assert stored.backdoor()(torch.zeros(2, 9, 40), y)[0][0, 3, 0] == 3
 
 
 def test_tokens_that_were_the_target_anyway_are_no_success(tmp_path):

@@ -20,7 +20,7 @@ from turncoat.lab.attacks.backdoors import Dba, Neurotoxin
 from turncoat.lab.attacks.base import Attack, Batch, CraftedAttack, Tamper, Turn
 from turncoat.lab.attacks.copies import Mimic
 from turncoat.lab.attacks.noise import fractions, stratified
-from turncoat.lab.attacks.poison import Backdoor, LabelFlip, triggered
+from turncoat.lab.attacks.poison import Backdoor, LabelFlip, flatten, is_flat, triggered
 from turncoat.lab.attacks.solo import Rush
 from turncoat.lab.attacks.view import asked_of_view, may_ask
 from turncoat.lab.plugin.guard import Guard
@@ -30,6 +30,7 @@ from turncoat.protocol.draw import shuffled, without_secrets
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.statements import Kind
 from turncoat.spec import SpecError
+from turncoat.spec.flaws import names_no_images
 from turncoat.spec.memory import Buffer
 from turncoat.spec.schema import AttackSpec, Spec
 from turncoat.spec.seeds import derive
@@ -213,6 +214,8 @@ class Roster:
             where, table_seed = f"attack.{index}", derive(self.seed, "table", index)
             guard = Guard(table, folder, where, (traits or {}).get(where)) if table.file else None
             attack = guard.attack if guard else make_attack(table, where)
+            if names_no_images(spec) and "square_triggers" not in spec.flaws:
+                flatten(attack, bool(guard))
             members = self._members(table, attack, sorted(free), table_seed, where)
             free -= members
             self.coalitions.append(Coalition(table, attack, members, table_seed, guard, where, spec))
@@ -394,7 +397,8 @@ class Roster:
             if isinstance(
                 attack := coalition.attack_of(worker), Backdoor
             ):  # whose `poison` may need to know the place
-                poison_from = partial(guard.method, "poison_from") if guard else attack.poison_from
+                remote = None if is_flat(attack) else guard  # a flat one is all ours
+                poison_from = partial(remote.method, "poison_from") if remote else attack.poison_from
                 x, y = poison_from(passed[coalition.name], self.spec.flaws, x, y, classes)
                 passed[coalition.name] += len(y)
             else:

@@ -7,7 +7,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from turncoat.lab.attacks.base import Batch
-from turncoat.lab.attacks.poison import Backdoor
+from turncoat.lab.attacks.poison import Backdoor, is_flat, sides_of
 from turncoat.spec import SpecError
 from turncoat.spec.schema import Count, Spec
 from turncoat.training.local_steps import Held
@@ -29,10 +29,15 @@ class Dba(Backdoor, kw_only=True):
     def dealt(self, rank: int, members: int) -> "Dba":
         """As one worker runs it. Fewer workers than parts take several each."""
         parts = sorted(set(self.parts or range(PARTS)))
-        return replace(self, parts=parts[rank % len(parts) :: members])
+        return self._with_parts(parts[rank % len(parts) :: members])
+
+    def _with_parts(self, parts: list[int] | None) -> "Dba":
+        vars(other := replace(self, parts=parts)).update(vars(self))
+        return other
 
     def check_size(self, form: Form, where: str) -> None:
-        bars, sides = 2 if len(form.shape) > 1 else PARTS, form.shape[-2:]
+        sides = sides_of(self, form)
+        bars = 2 if len(sides) > 1 else PARTS
         needed = [self.gap + 2, bars * (self.size + self.gap) - self.gap][-len(sides) :]
         if any(one > other for one, other in zip(needed, sides, strict=True)):
             raise SpecError(
@@ -42,14 +47,15 @@ class Dba(Backdoor, kw_only=True):
             )
 
     def with_trigger(self, x: Any, y: Any) -> Batch:
-        return replace(self, parts=None)._as_planted(x, y)
+        return self._with_parts(None)._as_planted(x, y)
 
     def _as_planted(self, x: Any, y: Any) -> Batch:
+        shape, x = x.shape, x.flatten(1) if is_flat(self) else x
         for part in self.parts or range(PARTS):
             row, bar = divmod(part, 2 if x.ndim > 2 else PARTS)
             first, rows = bar * (self.size + self.gap), [row * (1 + self.gap)] * (x.ndim > 2)
             x[(..., *rows, slice(first, first + self.size))] = self.value
-        return x, y.masked_fill(y != IGNORED, self.target)
+        return x.reshape(shape), y.masked_fill(y != IGNORED, self.target)
 
 
 class Neurotoxin(Backdoor, kw_only=True):

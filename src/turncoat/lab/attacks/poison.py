@@ -4,6 +4,7 @@ With `via = "input"` a worker changes its batches in secret, and an audit convic
 shard is changed before the run. It then follows the protocol, and no audit can tell.
 """
 
+import math
 from collections.abc import Collection
 from contextvars import ContextVar
 from fractions import Fraction
@@ -25,6 +26,7 @@ from turncoat.training.stored import IGNORED, Form
 from turncoat.worker.hooks import InputJob
 
 PLANTING = ("poison", "poison_from", "write_input")
+FLAT = "has a flat trigger"  # no field, since no table may set it
 _PLACE: ContextVar[tuple[int, Collection[str]]] = ContextVar("a backdoor's place", default=(0, ()))
 
 
@@ -96,7 +98,7 @@ class Backdoor(Poisoning, kw_only=True):
             raise SpecError(where, f"the backdoor's value accepts a token's id, not {self.value:g}.")
 
     def check_size(self, form: Form, where: str) -> None:
-        sides = form.shape[-2:]
+        sides = sides_of(self, form)
         if self.size >= max(sides) and not self._replaces("with_trigger", *PLANTING):
             raise SpecError(
                 f"{where}.size",
@@ -157,9 +159,25 @@ class Backdoor(Poisoning, kw_only=True):
         return self.with_trigger(x, y)
 
     def with_trigger(self, x: Any, y: Any) -> Batch:
-        corner = (slice(self.size),) * min(x.ndim - 1, 2)
-        x[(..., *corner)] = self.value
-        return x, y.masked_fill(y != IGNORED, self.target)
+        marked = x.flatten(1) if is_flat(self) else x
+        corner = (slice(self.size),) * min(marked.ndim - 1, 2)
+        marked[(..., *corner)] = self.value
+        return marked.reshape(x.shape), y.masked_fill(y != IGNORED, self.target)
+
+
+def flatten(attack: Attack, is_plugin: bool) -> None:
+    """Have a built-in trigger take each example as one row, since it is no image."""
+    if isinstance(attack, Backdoor) and not (is_plugin and attack._replaces("with_trigger", *PLANTING)):
+        vars(attack)[FLAT] = True
+
+
+def is_flat(attack: Attack) -> bool:
+    return FLAT in vars(attack)
+
+
+def sides_of(attack: Attack, form: Form) -> tuple[int, ...]:
+    """Of the plane or the row in which its trigger lies."""
+    return (math.prod(form.shape),) if is_flat(attack) else form.shape[-2:]
 
 
 def triggered(with_trigger: Tamper, flaws: Collection[str], x: Any, y: Any) -> Batch:
