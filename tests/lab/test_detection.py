@@ -130,6 +130,24 @@ def test_after_a_first_stage_the_report_is_still_about_all_admitted_workers(tmp_
     assert reported("norm_clip", before=["bucketing"]).suspicion is None
 
 
+@pytest.mark.parametrize("name", ["geometric_median", "bulyan"])
+def test_a_dropped_input_is_flagged_and_most_suspect_whatever_the_rule_reports(tmp_path, name):
+    (tmp_path / "stage.py").write_text("def stage(norms, step): return 1.0 * (norms < norms.max() * step)")
+    defense = {"name": name, "f": 2, "before": [{"file": "stage.py"}]}
+    attack = [{"name": "sign_flip", "factor": 50, "ids": [4]}]
+    folder, _ = simulated(tmp_path, steps=2, attack=attack, defense=defense, audit=ALONE)
+    dropped, _ = turncoat.Run(folder).suspicion.query("worker == 4").itertuples()
+    assert dropped.flagged and dropped.score == np.inf and verdict(folder)[0]
+    rates = [(line.detection_tpr, line.detection_auc is None) for line in read_metrics(folder)]
+    assert rates == ([(1, True), (1, True)] if name == "bulyan" else [(1, False), (0, False)])
+
+
+def test_no_note_gives_a_bound_to_a_rule_that_has_none(tmp_path):
+    attack = [{"name": "sign_flip", "count": 7}]
+    _, summary = simulated(tmp_path, steps=1, attack=attack, defense={"name": "rlr"}, audit=ALONE)
+    assert summary.notes[-1] == "The defense rlr is meant for up to 6 attackers, and the run has 7."
+
+
 def test_a_built_in_score_takes_four_bytes_and_a_stored_run_gets_none(tmp_path):
     combined, pieces = reported("norm_clip"), LocalPieces.of_rows(ROWS)
     assert len(Suspected.of(combined.suspicion).scores) == 4 * len(ROWS)

@@ -129,10 +129,12 @@ class Defense:
         return bool(self.wanted & OF_TASK)
 
     def vet(self, workers: int, size: int, tries: bool = True) -> None:
-        """The checks of a new run's plug-ins that a stored run is spared, for `size` parameters.
+        """The checks of a new run that a stored run is spared, for `size` parameters.
 
         It `tries` a function of `inputs` unless the first true call follows at once.
         """
+        if isinstance(self.rule, FLDetector):
+            self.rule.vet(workers, size)
         for each in self.hooks:
             each.vet(workers, size, self.assumed(workers), self.scope, "rows_named_inputs" not in self.flaws)
             if tries and each.first == INPUTS:
@@ -408,8 +410,12 @@ def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int, context
         weights = None if weights is None or pull is None else pull(weights)
     if any(isinstance(stage, Bucketing) for stage in defense.stages):  # no bucket is a worker
         combined = replace(combined, suspicion=None)
-    elif combined.suspicion and len(pieces) < len(workers):
-        combined = replace(combined, suspicion=combined.suspicion.among(workers))
+    elif suspicion := combined.suspicion:
+        has_dropped = len(pieces) < len(workers)
+        may_drop = any(isinstance(it, PluginStage) and it.hook.first != ROWS for it in defense.stages)
+        if may_drop and "unreported_drops" not in defense.flaws:
+            suspicion = suspicion.with_blanks(has_dropped)
+        combined = replace(combined, suspicion=suspicion.among(workers) if has_dropped else suspicion)
     return replace(combined, weights=weights, distances=None, memory={**memory, **combined.memory})
 
 

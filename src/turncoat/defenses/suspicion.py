@@ -13,6 +13,14 @@ class Suspicion(NamedTuple):
     scores: Doubles | None  # higher is more suspect
     flagged: NDArray[np.bool_] | None
 
+    def with_blanks(self, has_dropped: bool) -> "Suspicion":
+        """With room for what a first stage says, where the rule gives no scores or no flags."""
+        count = len(self.workers)
+        scores = np.full(count, np.nan) if self.scores is None and has_dropped else self.scores
+        return Suspicion(
+            self.workers, scores, np.zeros(count, np.bool_) if self.flagged is None else self.flagged
+        )
+
     def among(self, workers: NDArray[np.int64]) -> "Suspicion":
         """Of these workers, of whom a first stage has dropped the others. Those are the most suspect."""
         reached = np.isin(workers, self.workers)

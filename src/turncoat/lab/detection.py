@@ -25,7 +25,7 @@ def detection_of(suspicion: Suspicion | None, positives: Collection[int]) -> Det
     return Detection(
         None if flagged is None else _share(flagged[is_positive]),
         None if flagged is None else _share(flagged[~is_positive]),
-        None if scores is None else _auc(scores[is_positive], scores[~is_positive]),
+        None if scores is None or np.isnan(scores).any() else _auc(scores[is_positive], scores[~is_positive]),
     )
 
 

@@ -25,12 +25,15 @@ from turncoat.defenses.rule import median_of, shares_of
 from turncoat.defenses.rules.foolsgold import AUTO_VALUES
 from turncoat.defenses.rules.on_inputs import Given, OnInputs
 from turncoat.kernels.measures import multiply
+from turncoat.spec import SpecError
 from turncoat.spec.layout import Floats
+from turncoat.spec.memory import MAX_MEMORY_BYTES
 from turncoat.spec.schema import Positive
 from turncoat.spec.seeds import generator
 
 REFERENCES = 10  # uniform samples that the gap statistic compares the scores with
 FEWEST_SCORES = 4
+SHARE_BYTES = 16  # at most, in the state
 
 Pair = tuple[Doubles, Doubles]  # a move of the model, and the change of the aggregate with it
 
@@ -44,6 +47,18 @@ class FLDetector(OnInputs, frozen=True):
     rule: Literal["mean", "median", "trimmed_mean"] = "mean"
     features: Positive | Literal["auto"] = "auto"
 
+    def vet(self, workers: int, size: int) -> None:
+        """Its state grows until the window is full, which may be late in a run."""
+        needed = self._columns(workers, size) * (4 * workers + 16 * (self.window + 1))
+        if (needed := needed + SHARE_BYTES * workers * self.window) >= MAX_MEMORY_BYTES:
+            kept = f"{needed >> 20:,} MiB, and a run keeps under {MAX_MEMORY_BYTES >> 20}"
+            raise SpecError(
+                "defense.features", f"would have fldetector keep {kept}. Lower it, or the window."
+            )
+
+    def _columns(self, workers: int, size: int) -> int:
+        return min(size, AUTO_VALUES // workers if self.features == "auto" else self.features)
+
     def defend(self, inputs: Inputs, given: Given) -> Floats:
         state, workers, step, size = (
             given.state,
@@ -51,7 +66,7 @@ class FLDetector(OnInputs, frozen=True):
             given.context.step,
             given.layout.size,
         )
-        count = min(size, AUTO_VALUES // given.layout.workers if self.features == "auto" else self.features)
+        count = self._columns(given.layout.workers, size)
         columns = np.arange(count) * size // count
         model = given.context.model()[columns]
         is_stale = "stale_shares" in given.context.flaws
