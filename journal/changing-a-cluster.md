@@ -42,6 +42,7 @@ Why each step is safe:
   Its own check of that majority, `strict-reconfig-check`, is off here, so `member_to_remove` makes it: the rest must have a live majority. A live member stays until all wanted keepers vote.
 - **Restarts without a quorum** must survey every machine that may vote. So each disk remembers the set, keepers tell each other the latest, and nobody enters etcd or stops before a majority has remembered that it will.
   One that is joining or leaving need not answer if it has no vote, or is the fourth of four: two majorities of four share two disks, so one may be old.
+  The member that was removed may be the only one to know that this is committed. The best disk is then told so before it starts, or it would wait for three votes where two start.
 - **The file** only says where to begin asking. The command writes it first, since a file that is ahead misleads nobody. Its `was_keeper` tells it from an edit by hand, which is still refused.
 
 Not covered: with five voters of which two are silent, a restart without a quorum waits for one of them, as it does with five keepers.

@@ -111,3 +111,9 @@ def test_a_machine_that_was_replaced_does_not_answer_for_its_successor():
 
     assert started(0, 0, 1) == started(1, 0, 0) == []
     assert started(0, 1, 1) == started(0, 1, 0) == [0, 1]
+
+
+def test_the_best_disk_is_told_of_a_removal_that_only_the_removed_one_knows_to_be_committed():
+    """Or it would wait for three votes of four, where two start."""
+    stayers = [disk(member, 9, commit=7, voters="abcd") for member in "abc"]
+    assert plan(*stayers, disk("d", 9, commit=8, voters="abc")) == RestartPlan([0, 1], commit=8)

@@ -94,7 +94,7 @@ class Node:
         shutil.rmtree(self.folder, ignore_errors=True)
         for name in ("node", "keeper"):
             (self.folder / name).mkdir(parents=True)
-        self.member, self.logged, self.elected_at, self.steps = None, 0, 1, set()
+        self.member, self.logged, self.heard, self.steps = None, 0, 1, set()
 
     def kill(self):
         self.is_up = self.has_keeper = self.runs_etcd = False
@@ -119,8 +119,8 @@ class Node:
 
     @property
     def commit(self):
-        """It hears of a commit only with the next entry, or an election."""
-        return max(self.elected_at, self.logged - 1)
+        """A follower hears of a commit only with the next entry, or an election."""
+        return max(self.heard, self.logged - 1)
 
     @property
     def votes(self):
@@ -202,10 +202,10 @@ class Node:
 class World:
     def __init__(self, folder, keepers, random, monkeypatch):
         self.folder, self.random, self.file = folder, random, folder / "cluster.toml"
-        self.ids, self.steps = itertools.count(1), 0
+        self.ids, self.steps, self.has_leader = itertools.count(1), 0, True
         monkeypatch.setattr(os, "fsync", lambda _: None)
         monkeypatch.setattr(Keepers, "reports", lambda _, *given: self.reports(*given))
-        monkeypatch.setattr(Keepers, "call", lambda _, keeper, order, **__: self._on_start(keeper))
+        monkeypatch.setattr(Keepers, "call", lambda _, keeper, order, **__: self._on_start(keeper, order))
         for module in (keeper_change, known_keepers):
             monkeypatch.setattr(module, "Etcd", lambda cluster, *_, **__: Client(self, cluster))
         monkeypatch.setattr(keeper_change, "ASK_AROUND_EVERY_S", -1)
@@ -236,7 +236,7 @@ class World:
 
     @property
     def has_quorum(self):
-        return 2 * sum(node.votes for node in self.nodes) > len(self.log[-1].voters)
+        return self.has_leader and 2 * sum(node.votes for node in self.nodes) > len(self.log[-1].voters)
 
     def set_keepers(self, keepers):
         keeper_change.set_keepers(Cluster(self.file, read_machines(self.file), b"secret"), keepers)
@@ -258,6 +258,7 @@ class World:
         self.log.append(self.log[-1]._replace(**fields))
         for node in holders:
             node.logged = len(self.log)
+        holders[0].heard = len(self.log)  # it leads
 
     def commit_step(self):
         ready = [self.nodes[k] for k in self.known.keepers if self.nodes[k].votes]
@@ -290,10 +291,13 @@ class World:
             and all(n.has_keeper == (n.folder / "etcd").exists() == (n.index in keepers) for n in nodes)
         )
 
-    def _on_start(self, keeper):
+    def _on_start(self, keeper, order):
+        self.nodes[keeper].heard = max(self.nodes[keeper].heard, order.commit)
         self.nodes[keeper].runs_etcd = True
-        best = max(started := [node for node in self.nodes if node.runs_etcd], key=lambda node: node.logged)
+        started = [node for node in self.nodes if node.runs_etcd]
+        best = max(started, key=lambda node: (node.logged, node.commit))
         voters = self.log[best.commit - 1].voters
-        if 2 * sum(node.member in voters for node in started) > len(voters):
+        self.has_leader = 2 * sum(node.member in voters for node in started) > len(voters)
+        if self.has_leader:
             for node in started:
-                node.logged = node.elected_at = best.logged
+                node.logged = node.heard = best.logged

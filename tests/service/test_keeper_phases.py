@@ -10,7 +10,10 @@ from turncoat.ledger.errors import ClusterError
 
 THREE, FIVE = [0, 2, 4], [0, 1, 2, 3, 4]
 MOST_ACTS = 3000
-FAULTS = [*itertools.product(["kill", "restart", "wipe", "wipe, and kill all"], [0, 2, 3]), ("kill all", 0)]
+FAULTS = [
+    *itertools.product(["kill", "restart", "wipe", "wipe, and kill all"], [0, 2, 3]),
+    *itertools.product(["kill all"], range(3)),
+]
 DIRECTIONS = {"to five": (THREE, FIVE, 9), "to three": (FIVE, THREE, 6)}  # with the number of phases
 
 

@@ -129,6 +129,7 @@ class Start(_Request, frozen=True):
     is_alone: bool = False  # whether it drops all other members
     term: int = 0  # to which it raises its own first
     moves: bool = False  # and forgets their addresses and its own, before it talks to anyone
+    commit: int = 0  # up to which it marks its log as committed first
 
 
 class Disown(_Request, frozen=True):

@@ -32,6 +32,7 @@ class RestartPlan(NamedTuple):
     is_alone: bool = False  # whether the one that starts drops the other voters
     term: int = 0  # to which those that start raise their own first
     moves: bool = False  # and takes a new address
+    commit: int = 0  # up to which the first that starts marks its log as committed
 
 
 def can_spare(missing: int, keepers: int) -> bool:
@@ -121,7 +122,9 @@ def _in_place(reports: Mapping[int, Report], missing: int) -> RestartPlan:
     usable.remove(best)
     # A promotion may be committed without the best disk knowing, and it only asks whom it knows.
     usable.sort(key=lambda k: (disks[k].member in disks[best].voters, disks[k].rank, -k), reverse=True)
-    return RestartPlan([best, *usable[: needed - 1]])
+    # So may a removal, and then it would wait for more votes than start.
+    is_unaware = not disks[best].voters <= voters and disks[best].index >= newest.commit
+    return RestartPlan([best, *usable[: needed - 1]], commit=newest.commit * is_unaware)
 
 
 def _without_the_missing(usable: Mapping[int, Disk], voters: int, keepers: int, missing: int) -> RestartPlan:

@@ -41,6 +41,7 @@ from turncoat.ledger.quorum.wal import (
     Disk,
     Stamp,
     commit_whole_log,
+    raise_commit,
     raise_term,
     read_disk,
     release_space,
@@ -177,6 +178,8 @@ class EtcdMembership:
                 try:
                     if order.is_alone and self._disk:
                         commit_whole_log(self.process.data_folder, self._disk)
+                    if order.commit and self._disk:
+                        raise_commit(self.process.data_folder, self._disk, order.commit)
                     if order.term and self._disk:
                         raise_term(self.process.data_folder, self._disk, order.term)
                 except Unavailable:

@@ -31,6 +31,7 @@ def restart_all(cluster: Cluster, keepers: Keepers, present: Sequence[int]) -> R
     peers = {member_name(k): cluster.current(k).peer_url for k in cluster.keepers} if plan.is_new else {}
     token = secrets.token_hex(8) if plan.is_new else ""
     for keeper in plan.start:
-        order = Start(again[keeper].ticket, peers, token, plan.is_alone, plan.term, plan.moves)
+        commit = plan.commit if keeper == plan.start[0] else 0
+        order = Start(again[keeper].ticket, peers, token, plan.is_alone, plan.term, plan.moves, commit)
         keepers.call(keeper, order, patience_s=START_S)
     return plan

@@ -275,6 +275,11 @@ def commit_whole_log(data_folder: Path, disk: Disk) -> None:
     _add_state(data_folder, disk, disk.term, disk.index)
 
 
+def raise_commit(data_folder: Path, disk: Disk, commit: int) -> None:
+    """As if a stopped member had heard of this commit. Safe only if its log has every committed entry."""
+    _add_state(data_folder, disk, disk.term, commit)
+
+
 def raise_term(data_folder: Path, disk: Disk, term: int) -> None:
     """As if a stopped member had heard of this term, so that it follows no leader of an earlier one."""
     _add_state(data_folder, disk, term, disk.commit)
