@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 from tests.protocol.made import entries
+from turncoat.protocol.answer_times import AnswerTimes
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.messages import Attempt
 from turncoat.protocol.ports import Version
@@ -29,6 +30,18 @@ def test_a_held_worker_who_is_backed_off_does_not_hide_an_honest_one():
     attendance = Attendance()
     attendance.on_missed(ATTACKER, 0)
     assert report(new_round(), attendance, ATTACKER).awaited == 1
+
+
+def test_a_worker_who_is_backed_off_is_awaited_for_as_long_as_its_own_shard_takes():
+    attendance, answers = Attendance(), AnswerTimes()
+    answers.on_asked([HONEST, ATTACKER], 0.0)
+    answers.on_answer(HONEST, 0, 2.0), answers.on_answer(ATTACKER, 0, 2.0)
+    attendance.on_missed(HONEST, 0), attendance.on_flood(ATTACKER, 0)
+    answers.on_asked([HONEST, ATTACKER], 100.0)
+    round_ = new_round()
+    for now, awaited in ((104.9, 1), (105.1, 0)):
+        round_.wait_for(answers.within_their_time(attendance.backed_off(round_.asked, 1), now))
+        assert round_.changed and report(round_, attendance).awaited == awaited
 
 
 def test_a_late_answer_does_not_end_the_wait_for_a_released_worker():

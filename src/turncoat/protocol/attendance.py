@@ -1,5 +1,6 @@
 """Which workers are worth waiting for. One who is not awaited is still asked, and is in if on time."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 FIRST_BACKOFF_STEPS = 16
@@ -43,6 +44,11 @@ class Attendance:
     def irregular(self, workers: set[int]) -> set[int]:
         """All others are awaited and expected, and are not returning."""
         return (self._backoffs.keys() & workers) | (self._flooding_until.keys() & workers)
+
+    def backed_off(self, workers: Iterable[int], step: int) -> list[int]:
+        """For their misses alone."""
+        missing = self._backoffs.keys() & workers
+        return [w for w in missing if not self.awaited(w, step) and not self._floods(w, step)]
 
     def on_flood(self, worker: int, step: int) -> None:
         """Its host reads it only slowly now, and a step that waited for it would go at that pace."""

@@ -68,7 +68,8 @@ class Host:
         self._recomputed: Recomputed | None = None  # what awaits more, or the next report
         self._rechecks, self._recomputed_at = 0, 0.0  # left of a long request; when results were last sent
         self._attendance = Attendance()
-        self._is_partial, self._answers = self._spec.is_partial, AnswerTimes()
+        self._is_unequal, self._answers = bool(self._spec.worker.local_epochs), AnswerTimes()
+        self._times_answers = self._spec.is_partial or self._is_unequal
         self.storing = Storing(self._spec, ports, setting.alone, setting.ends)
         self._patience_s = Timing.floor_s
         self._workers: set[int] = set()
@@ -317,10 +318,13 @@ class Host:
         round_.recovering = len(lost)
         if self._spec.exchange.late == "drop":
             round_.owing -= lost - self.nearly_back
+        began_at = self._ports.now()
         head_start_s = self._ports.ask_inputs(round_.version, momenta, self._patience_s)
+        if self._is_unequal:  # small shards may be done by now, and the deadline follows their time
+            head_start_s += self._ports.now() - began_at
         round_.head_start_s += head_start_s
         round_.on_asked(momenta, self._ports)
-        if self._is_partial:
+        if self._times_answers:
             self._answers.on_asked(momenta, self._ports.now() - head_start_s)
         for worker in resting:  # one replay serves them all, and none is late once it is drawn
             momentum = chain_state.momentum(self._spec, worker)
@@ -358,7 +362,7 @@ class Host:
         if commitment:
             entry = Entry(worker, commitment.statement.result, commitment.signature, norm)
         round_.on_answer(worker, entry)
-        if self._is_partial and entry:
+        if self._times_answers and entry:
             self._answers.on_answer(worker, round_.step, self._ports.now())
         if len(round_.owing) <= round_.held:  # otherwise the next tick is soon enough
             self._report()
@@ -371,6 +375,9 @@ class Host:
         if not (self.begin and round_):
             return
         round_.look_at_lab(self._ports)
+        if self._is_unequal:
+            backed_off = self._attendance.backed_off(round_.asked, round_.step)
+            round_.wait_for(self._answers.within_their_time(backed_off, self._ports.now()))
         if round_.changed and round_.is_due(self._ports, self._attendance, self._report_s):
             cold, answer_s = self._cold_steps > 0, self._answers.longest_s
             arrived = round_.report(self.begin.attempt, self._ports, self._attendance, cold, answer_s)

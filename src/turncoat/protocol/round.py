@@ -23,6 +23,7 @@ class Round:
         self.held = 0  # how many of those who owe are held back, as last counted
         self.recovering = 0  # workers whose momentum is not here
         self.newcomers: set[int] = set()  # those whose momentum came only after the others were asked
+        self._in_time: Collection[int] = set()
         self._at_work, self._withheld = False, 0
         self._stalls_at: float | None = None
         self.restart()
@@ -62,6 +63,11 @@ class Round:
         self._at_work = is_crafting or ports.is_at_work_on_inputs(self.owing - self._late)
         self._withheld = ports.withheld() if now >= self._stalls_at else 0
         self.changed |= (self._at_work, self._withheld) != before
+
+    def wait_for(self, workers: set[int]) -> None:
+        """Though they are backed off. One with more work than the awaited could else never be on time."""
+        self.changed |= workers != self._in_time
+        self._in_time = workers
 
     def on_momenta(self, workers: Collection[int]) -> None:
         self.newcomers.update(workers)
@@ -119,7 +125,7 @@ class Round:
             entries=EntryTable.of([self.entries[worker] for worker in fresh if worker in self.entries]),
             malformed=[self.malformed[worker] for worker in fresh if worker in self.malformed],
             pending=pending,
-            awaited=pending - count(attendance.awaited, False),
+            awaited=pending - count(lambda w, step: attendance.awaited(w, step) or w in self._in_time, False),
             expected=pending - count(attendance.expected, False),
             held=self.held,
             previewed=self.previewed,
