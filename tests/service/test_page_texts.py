@@ -44,6 +44,8 @@ def test_a_stall_in_which_the_job_gets_a_second_turn_is_one():
     states = [("stalled", "a"), ("starting", ""), ("stalled", "b"), ("running", "")]
     events = [Event(kind="state", time=at, state=s, step=7, text=text) for at, (s, text) in enumerate(states)]
     assert [(s.step, s.time, s.seconds, s.causes) for s in find_stalls(events)] == [(7, 0, None, ["a", "b"])]
+    events[-1] = Event(kind="state", time=510, state="stopped", step=7, text="cancelled by bob")
+    assert [stall.seconds for stall in find_stalls(events)] == [510]
 
 
 @pytest.mark.cluster

@@ -175,7 +175,7 @@ def test_every_tab_follows_the_session(page, cluster):
     expect(page.locator("main")).to_be_empty()
 
 
-def test_a_restart_leaves_nothing_of_the_session_and_its_length_counts_in_no_stall(page, cluster):
+def test_a_restart_leaves_nothing_of_the_session_and_a_stall_lasts_until_its_cancel(page, cluster):
     job = open_job(page, cluster, DROP | {"name": "a secret name"}, attack=[silent([0, 1], 3)])
     expect(page.locator("#stalls .state")).to_have_text("stalled")
     expect(page.locator("#workers h2")).to_contain_text("at step 3, which is stalled")
@@ -194,7 +194,7 @@ def test_a_restart_leaves_nothing_of_the_session_and_its_length_counts_in_no_sta
     expect(stalls.locator(".state")).to_have_text("stalled")
     cluster.admin.cancel(job)
     expect(page.locator("#result")).to_contain_text("Attackers (2)")
-    assert stalls.locator("td:nth-child(3)").all_inner_texts() == ["unknown"]
+    expect(stalls.locator("td:nth-child(3)")).to_have_text([re.compile(r"^\d")])  # until the cancel
 
 
 def test_without_a_quorum_a_researchers_first_page_shows_who_answers_also_when_reloaded(page, tmp_path):

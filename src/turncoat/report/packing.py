@@ -89,7 +89,7 @@ def _walk(folder: Path, depth: int) -> Iterator[Path]:
         yield folder
         return
     for child in sorted(folder.iterdir()):
-        if not child.name.startswith(".") and (depth < MAX_DEPTH or not child.is_symlink()):
+        if not child.name.startswith((".", "lost+found")) and (depth < MAX_DEPTH or not child.is_symlink()):
             _require(child)
             if child.is_dir():
                 yield from _walk(child, depth + 1)

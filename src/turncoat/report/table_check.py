@@ -6,6 +6,7 @@ full. Curves and TensorBoard's events are not compared, as their bytes follow th
 
 import csv
 import io
+import os
 import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
@@ -54,7 +55,7 @@ def exports_in(out: Path) -> list[Path]:
     below = (
         it for it in sorted(out.glob("*/")) if not (is_run(it) or it.name.startswith((".", "replaced-")))
     )
-    return list(filter(is_export, [out, *below]))
+    return [it for it in (out, *below) if os.access(it, os.R_OK | os.X_OK) and is_export(it)]
 
 
 def tables_in(export: Path) -> list[str]:
@@ -111,6 +112,8 @@ def _check(
     report: Callable[[str], None],
     advice: str,
 ) -> Iterator[str]:
+    if not places:
+        return
     candidates = [
         _Expected(basis, runs, release)
         for basis, runs in bases.items()

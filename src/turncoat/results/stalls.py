@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from turncoat.results.ending import CANCELLED
 from turncoat.results.events import Event, read_events
 from turncoat.results.files import STEPS_FILE, StepLine
 from turncoat.system.files import salvage_lines
@@ -20,7 +21,7 @@ UNSEEN_STEPS = 8  # that may commit between the last read of the ledger and a fa
 class Stall(Struct):
     step: int  # the last committed before it
     time: float
-    seconds: float | None  # None while it lasts, and if the run was down for a part of it
+    seconds: float | None  # None while it lasts, or if the run was down for a part and no cancel ended it
     causes: list[str]
     is_over: bool = False
 
@@ -31,7 +32,7 @@ def read_stalls(run: Path) -> list[Stall]:
     return find_stalls(events, salvage_lines(run / STEPS_FILE, StepLine)) if has_any else []
 
 
-def find_stalls(events: Iterable[Event], lines: Sequence[StepLine] = ()) -> list[Stall]:
+def find_stalls(events: Sequence[Event], lines: Sequence[StepLine] = ()) -> list[Stall]:
     def gap_s(step: int) -> float:
         is_known = 0 < step < len(lines) and not lines[step].resumed
         return lines[step].time - lines[step - 1].time if is_known else 0.0
@@ -50,6 +51,9 @@ def find_stalls(events: Iterable[Event], lines: Sequence[StepLine] = ()) -> list
                 seen.seconds += first.seconds
             seen.time, seen.causes = first.time, list(dict.fromkeys(first.causes + seen.causes))
         stalls.append(seen)
+    last = next((event for event in reversed(events) if event.kind == "state"), None)
+    if stalls and last and last.text.startswith(CANCELLED) and last.step == stalls[-1].step:
+        stalls[-1].seconds = last.time - stalls[-1].time
     return stalls
 
 

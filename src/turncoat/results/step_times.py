@@ -162,7 +162,10 @@ def step_times(events: Sequence[Event]) -> StepTimes:
     for event in reversed(events):
         if timing := event.timing:
             means = f"Means over the machines, up to step {event.step or 0:,}."
-            overlap = "A step's last phases overlap the next step, so they may add up to more than one."
+            overlap = (
+                "Hosts run up to four steps ahead of the commits. So audit and commit go on beside later "
+                "steps, and can take longer than a whole one without holding it up."
+            )
             notes, lately = [f"{means} {overlap}", _slowest(timing)], timing.lately
             if lately:
                 notes[1:] = [
