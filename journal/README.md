@@ -166,3 +166,4 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [sandbox](sandbox.md) | What may a job's code open, and what does it hold? |
 | [outward-calls](outward-calls.md) | How is a job kept from other processes, and from files' modes? |
 | [retention](retention.md) | Who decides how long a job is kept? |
+| [record-of-clients](record-of-clients.md) | Did what clients were told under faults keep the promises? |
