@@ -35,7 +35,7 @@ The five cores were 94% busy or more in every record, and the tester's other scr
 | Errors have the listed statuses, and the Python client does not give up early | All requests, and 1,587 calls | Held |
 | Tokens work until they are revoked, and strangers change nothing | 2,360 answers, and 4 strangers' cancels | Held |
 | `/curves` equals the fetched run | 236 answers | Held |
-| A tracker has one run, with each step once and the run's values | 11 runs in TensorBoard, 7 in MLflow, 5 in offline W&B; 12,844 values; 3 interrupted commands | Held, but [not after a delete](../tests/finds/deleted-job-ends-follow-all) |
+| A tracker has one run, with each step once and the run's values | 11 runs in TensorBoard, 7 in MLflow, 5 in offline W&B; 12,844 values; 3 interrupted commands | Held, but [not after a delete](bugs/deleted-job-ends-follow-all.md) |
 | A job is paused only for a light user and not too soon, commits nothing meanwhile, and resumes on its machines | 5 pauses and 3 resumes | Held, on few cases |
 | Usage survives faults, and a researcher's jobs go in order | 1,727 pairs of answers, and 545 of jobs | Held |
 | A waiting job says why | 6,897 answers | Held |
@@ -43,12 +43,14 @@ The five cores were 94% busy or more in every record, and the tester's other scr
 | A machine joins while jobs run | 1 join, and 16 jobs there | Held |
 | `--keep-days` holds, and nothing goes early | 207 answers | Held, but 6 answers in a new cluster's first two seconds still said 400 |
 | `outputs` are whole, or the reason says so | 21 jobs | **Broken** once in record 1, after a lost disk, which was known. Held for 5 jobs after the fix |
-| With `--all`, `fetch` takes every job | A script | **[Broken](../tests/finds/fetch-all-skips-first-step-failure)** |
-| A client turns to another node | The records, and a script | Held in the records. **[`submit` waits 300 s](../tests/finds/submit-waits-for-silent-node)** if its node falls silent in the check |
+| With `--all`, `fetch` takes every job | A script | **[Broken](bugs/fetch-all-skips-first-step-failure.md)** |
+| A client turns to another node | The records, and a script | Held in the records. **[`submit` waits 300 s](bugs/submit-waits-for-silent-node.md)** if its node falls silent in the check |
 | Steps go on while a minority fails | Every gap of over 10 s | **Broken** in records 5 and 6: five gaps of 14 to 47 s, a first step after 41 s, and three slow jobs unended at the end |
 
 All five gaps were in jobs with a worker's own `train`. Three lay at an attack's first steps and said "waiting for the audits", which fits [the first dispute's repeats](../docs/known-issues.md#stalls). One followed a change of keepers, and one a power loss of all.
 None was repeated on idle cores.
+
+The three linked bugs were fixed in 63146c06, and their scripts then passed. No record was made after that.
 
 Without faults, eight odd keys, thirteen odd requests and seven rules on sessions were answered rightly. A slow fetch of a running job verified, and one whose job was deleted meanwhile failed as it should.
 
