@@ -204,6 +204,8 @@ class Keeper:
                     return KeeperReply(thinned=True), b""
                 if data is None:
                     self._replicas.suspect(run, item.step)
+            case messages.GetSize(run, item):
+                return KeeperReply(sizes=[self._replicas.store_reader(run).path(item).stat().st_size]), b""
             case messages.GetSmallItems():
                 return self._on_get_small_items(request)
             case messages.Start():

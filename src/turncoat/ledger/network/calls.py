@@ -4,6 +4,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -15,6 +16,7 @@ from turncoat.ledger.network.messages import (
     PURPOSE,
     GetItem,
     GetReport,
+    GetSize,
     GetSmallItems,
     KeeperReply,
     Report,
@@ -28,6 +30,7 @@ from turncoat.ledger.trust.permit import scope_of
 from turncoat.protocol.statements import hash_of
 
 HASTY_S, PATIENT_S = 0.4, 3.0  # of silence from one keeper, in the first and the second pass over them
+SLOW_READ_BYTES_PER_S = 50e6  # at which a keeper reads and checks a file, before it sends any of it
 SUSPECT_S = 3.0
 REPORT_S = 1.0
 MAX_IDLE = 4
@@ -118,12 +121,27 @@ class Keepers:
 
     def fetch(self, run: str, item: Item) -> memoryview | None:
         """A file's checked bytes, or None if a keeper has thinned it."""
-        reply, payload = self.first(
-            GetItem(run, item),
-            lambda reply, payload: reply.thinned or (reply.found and hash_of(payload) == item.hash),
-            f"the {item.kind} of step {item.step}",
-        )
+
+        def is_sound(reply: KeeperReply, payload: Any) -> bool:
+            return reply.thinned or (reply.found and hash_of(payload) == item.hash)
+
+        try:
+            reply, payload = self.first(GetItem(run, item), is_sound, f"the {item.kind} of step {item.step}")
+        except Missing:
+            raise
+        except Unavailable:
+            if not (answer := next((each for each in self._large(run, item) if is_sound(*each)), None)):
+                raise
+            reply, payload = answer
         return None if reply.thinned else memoryview(payload)
+
+    def _large(self, run: str, item: Item) -> Iterator[tuple[KeeperReply, Any]]:
+        """The answers of keepers whose file may take longer to read than the usual patience."""
+        for keeper in self.order if item.kind not in ("record", "lab") else ():
+            with suppress(Unavailable):
+                [size] = self.call(keeper, GetSize(run, item), patience_s=HASTY_S)[0].sizes
+                if (reading_s := size / SLOW_READ_BYTES_PER_S) > PATIENT_S:
+                    yield self.call(keeper, GetItem(run, item), patience_s=PATIENT_S + reading_s)
 
     def fetch_small(self, run: str, items: Sequence[Item]) -> dict[Item, memoryview]:
         """The checked bytes of as many of these files as one keeper sends in one answer."""

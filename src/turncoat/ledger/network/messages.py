@@ -80,6 +80,13 @@ class GetItem(_Request, frozen=True):
     item: Item
 
 
+class GetSize(_Request, frozen=True):
+    """The answer has one size, unless it lacks the file. Earlier releases answer with an error."""
+
+    run: str
+    item: Item
+
+
 class GetSmallItems(_Request, frozen=True):
     """Some of these, in one payload. The answer has a size for each, which is 0 for one that is left out."""
 
@@ -142,7 +149,9 @@ class Disown(_Request, frozen=True):
 Put = (
     PutStep | PutAggregate | PutSnapshot | PutInputs | GetLacking
 )  # for a keeper whose acknowledgements count
-Get = GetCommits | GetItem | GetSmallItems | GetSnapshots | GetFloor | GetReport | GetLogged | GetDate
+Get = (
+    GetCommits | GetItem | GetSize | GetSmallItems | GetSnapshots | GetFloor | GetReport | GetLogged | GetDate
+)
 Request = Put | Get | Scrub | Halt | Start | Disown
 Role = Literal["waiting", "learner", "voter"]
 
