@@ -309,6 +309,14 @@ def test_a_faulty_function_is_refused_with_its_reason(tmp_path, source, error, w
         run(tmp_path, source)
 
 
+def test_a_defense_may_make_the_last_of_its_calls_and_no_more(tmp_path, monkeypatch):
+    monkeypatch.setattr("turncoat.defenses.operations.MAX_REQUESTS", 5)
+    source = "def defend(inputs): return [inputs.mean() for _ in range({})][-1]"
+    run(tmp_path, source.format(5))
+    with pytest.raises(PluginError, match="5 times"):
+        run(tmp_path, source.format(6) + "\n")
+
+
 def test_a_function_of_rows_may_ask_for_the_task_and_report_too(tmp_path):
     source = """
 def defend(rows, model, sizes, examples, root_loss, report):

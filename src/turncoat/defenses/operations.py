@@ -119,7 +119,10 @@ class Operations:
             answer = self._carry_out(request, vector, apply, told)
         self._answers.append((said, answer))
         self._kept_bytes += answer.nbytes
-        if len(self._answers) > MAX_REQUESTS or self._kept_bytes > MAX_KEPT_BYTES:
+        if (
+            len(self._answers) - (request.name == "return") > MAX_REQUESTS
+            or self._kept_bytes > MAX_KEPT_BYTES
+        ):
             raise PluginError(
                 f"In one step a defense may ask `inputs` {MAX_REQUESTS:,} times, "
                 f"for {MAX_KEPT_BYTES >> 30} GiB in all."
