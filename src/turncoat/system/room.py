@@ -14,7 +14,8 @@ from pathlib import Path
 import psutil
 
 RESERVE_BYTES = 256 << 20  # left for etcd, so that a run on a full disk can still say why it stalls
-RESERVE_SHARE = 1 / 8  # of a disk too small for that
+RESERVE_INODES = 4096  # likewise. Small files use these up first
+RESERVE_SHARE = 1 / 8  # of a disk too small for those
 OWN_CGROUPS = Path("/proc/self/cgroup")
 KERNEL_COUNTS = Path("/proc/vmstat")
 CGROUP_ROOT = Path("/sys/fs/cgroup")
@@ -35,6 +36,9 @@ def require_disk(folder: Path, size: int) -> None:
     usage = shutil.disk_usage(folder)
     if usage.free - size < min(RESERVE_BYTES, usage.total * RESERVE_SHARE):
         raise OSError(errno.ENOSPC, f"the disk is full ({usage.free >> 20} MiB free)")
+    counts = os.statvfs(folder)  # both are 0 on a file system without a limit
+    if counts.f_favail < min(RESERVE_INODES, counts.f_files * RESERVE_SHARE):
+        raise OSError(errno.ENOSPC, f"the disk is full ({counts.f_favail} inodes free)")
 
 
 def total_memory_bytes() -> int:
