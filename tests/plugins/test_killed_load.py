@@ -1,12 +1,17 @@
 """A `load` that is killed may have left half a cache, which no silent second try may read."""
 
+import errno
+import fcntl
+import os
 import shutil
+import stat
 
 import pytest
 
 from tests.lab.small_runs import simulated
 from tests.plugins.files import write
 from tests.plugins.test_frozen_folder import HERE
+from turncoat.bundle.loaded import turn_in
 from turncoat.process.clean_process import Killed
 from turncoat.spec import SpecError
 
@@ -62,3 +67,18 @@ def test_no_later_command_reads_it_until_it_is_deleted(tmp_path):
     shutil.rmtree(tmp_path / "far")
     simulate()
     assert sorted(part.name for part in (tmp_path / "far/cache").iterdir()) == ["a", "b"]
+
+
+def test_loads_take_turns_where_a_folder_cannot_be_locked(tmp_path, monkeypatch):
+    def as_on_nfs(descriptor, kind, flock=fcntl.flock):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EBADF, "only a file that is open for writing")
+        try:
+            flock(descriptor, kind | fcntl.LOCK_NB)
+        except BlockingIOError:
+            waits.append(kind)
+
+    waits = []
+    monkeypatch.setattr(fcntl, "flock", as_on_nfs)
+    with turn_in(str(tmp_path), is_alone=True), turn_in(str(tmp_path), is_alone=False):
+        assert waits == [fcntl.LOCK_SH]

@@ -11,7 +11,9 @@ from functools import cache
 from itertools import filterfalse
 from pathlib import Path
 
+from turncoat.bundle.unfinished import note_of
 from turncoat.spec.frozen.index import LOADER_FILE
+from turncoat.system.files import make_folder
 from turncoat.system.hangs import held_up
 from turncoat.system.scratch import new_scratch, temporary_root, written_in
 
@@ -30,12 +32,19 @@ def stamps(places: Iterable[str]) -> dict[str, tuple[int, int, int]]:
 
 @contextmanager
 def turn_in(folder: str, is_alone: bool) -> Iterator[None]:
-    """For a `load` in the researcher's own folder. Whoever has the turn is held to the hang limit."""
+    """For a `load` in the researcher's own folder. Whoever has the turn is held to the hang limit.
+
+    The folder's lock holds for all users. NFS can lock only a file, so there is one of this user's too.
+    """
+    own = note_of(folder).with_suffix(".turn")
+    with suppress(OSError):
+        make_folder(own.parent)
     with ExitStack() as stack:
-        with suppress(OSError), held_up():  # NFS cannot lock a folder
-            stack.callback(os.close, held := os.open(folder, os.O_RDONLY))
-            fcntl.flock(held, fcntl.LOCK_EX if is_alone else fcntl.LOCK_SH)
-            stack.callback(fcntl.flock, held, fcntl.LOCK_UN)  # also for any fork that still has it
+        for path, flags in ((Path(folder), os.O_RDONLY), (own, os.O_RDWR | os.O_CREAT)):
+            with suppress(OSError), held_up():
+                stack.callback(os.close, held := os.open(path, flags, 0o600))
+                fcntl.flock(held, fcntl.LOCK_EX if is_alone else fcntl.LOCK_SH)
+                stack.callback(fcntl.flock, held, fcntl.LOCK_UN)  # also for any fork that still has it
         yield
 
 

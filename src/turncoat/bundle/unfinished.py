@@ -27,20 +27,20 @@ def noting_writes(project: str, places: Iterable[str]) -> Iterator[None]:
     before = {os.fsencode(top): _stamp(top) for top in {*map(_first_new, places)}}
     with ExitStack() as held:
         with suppress(OSError):  # a user may have no home
-            make_folder(_note_of(project).parent)
-            note = held.enter_context(_note_of(project).open("wb"))
+            make_folder(note_of(project).parent)
+            note = held.enter_context(note_of(project).open("wb"))
             fcntl.flock(note, fcntl.LOCK_EX)
             note.write(msgspec.msgpack.encode(before))
             note.flush()
             os.fsync(note.fileno())
         yield
         with suppress(OSError):
-            _note_of(project).unlink()
+            note_of(project).unlink()
 
 
 def refuse_unfinished(project: str) -> None:
     before: dict[bytes, Stamp] = {}
-    with suppress(OSError, msgspec.DecodeError), _note_of(project).open("rb") as note:
+    with suppress(OSError, msgspec.DecodeError), note_of(project).open("rb") as note:
         fcntl.flock(note, fcntl.LOCK_SH | fcntl.LOCK_NB)
         before = msgspec.msgpack.decode(note.read(), type=dict[bytes, Stamp])
     if left := sorted(os.fsdecode(it) for it, then in before.items() if _stamp(it) not in (then, None)):
@@ -48,11 +48,11 @@ def refuse_unfinished(project: str) -> None:
         raise SpecError(
             "data.file",
             f"an earlier load() did not return, and may have left {named} half written. "
-            f"Delete that. If you know it to be whole, delete {_note_of(project)} instead.",
+            f"Delete that. If you know it to be whole, delete {note_of(project)} instead.",
         )
 
 
-def _note_of(project: str) -> Path:
+def note_of(project: str) -> Path:
     return user_state_path("turncoat") / "loading" / blake3(os.fsencode(project)).hexdigest()[:32]
 
 
