@@ -38,8 +38,8 @@ Only a scorer that runs a plug-in registers a stay, or each lost scheduler would
 - A closed job's reason and results can change once more, when a machine returns.
 - A node that is told to stop takes up to 25 s to hand over, and then syncs what is left.
 - A job's end waits up to 15 s for a machine that has just gone, and 300 s without progress for one that works.
-- The job's record has three more fields, and `/peer/outputs` is gone. Packs of 0.8.0 are still read.
+- The job's record has four more fields, and `/peer/outputs` is gone. Packs of 0.8.0 are still read.
 
 ## Left
 
-A machine that dies for good takes the outputs of its present stay with it. A job that ran under 0.8.0 does not know the machines that it left then: those that are up hand over, and the others are not named.
+A machine that dies for good takes the outputs of its present stay with it. A job that 0.8.0 started does not know where it ran, so [it awaits every machine](bugs/late-upgrade-loses-outputs.md).

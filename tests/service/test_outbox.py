@@ -6,7 +6,9 @@ import os
 import shutil
 import time
 from contextlib import closing
+from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -19,7 +21,7 @@ from turncoat.ledger.etcd import Etcd
 from turncoat.queue.errors import NotNow
 from turncoat.queue.files import outbox, outputs
 from turncoat.queue.files.job_files import JobFiles
-from turncoat.queue.files.outbox import Outbox
+from turncoat.queue.files.outbox import Outbox, with_earlier_stays
 from turncoat.queue.job import Health
 from turncoat.queue.table import QueueTable
 from turncoat.spec.frozen.index import Frozen, encode_index
@@ -181,6 +183,25 @@ def test_what_an_earlier_release_left_arrives_too(node):
     node.write("a")
     node.leave()
     assert node.stored() == [("a", "x")] and not outputs.lack_of(node.job)
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_a_job_that_an_earlier_release_started_awaits_every_machine_also_after_its_end(node, has_written):
+    node.table.amend(node.id, partial(with_earlier_stays, SimpleNamespace(members=[0], keepers=[])))
+    reason = outputs.with_lack("", node.job)
+    assert reason == "its outputs lack whatever is still on machines 0, 3"
+    assert node.table.change(node.job, phase="closed", outcome="finished", reason=reason)
+    if has_written:
+        node.write("a")
+    assert node.outbox.needs_scratch(node.job) == has_written
+    eventually(lambda: node.outbox.tick() or not node.table.owed_by(0))
+    assert node.stored() == [("a", "x")] * has_written
+    assert node.job.reason == "its outputs lack whatever is still on machine 3"
+
+
+def test_a_job_that_this_release_starts_awaits_only_its_own_stays(node):
+    assert node.table.change(node.job, phase="queued", started=None) and node.table.start(node.job, (0,))
+    assert with_earlier_stays(SimpleNamespace(members=[0], keepers=[0]), node.job) is None
 
 
 def test_the_limit_counts_the_files_own_bytes_over_all_stays(node, monkeypatch):

@@ -97,6 +97,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     measure: Measure | None = None  # if that is not its accuracy
     overflow: str = ""  # such as "rmse ∞", in place of a measure that is no number
     results: dict[str, str] = {}  # file name: blob. Until it closes, only packs of outputs
+    counts_stays: bool = False  # whether `outputs_due` is complete. Not so if 0.8.0 started it
     outputs_due: dict[str, int] = {}  # stay: the machine that has yet to hand it over (files/outbox.py)
     outputs_size: dict[int, tuple[int, int]] = {}  # machine: the bytes and files that it has handed over
     outputs_lost: dict[Loss, tuple[int, ...]] = {}  # the machines where that has happened

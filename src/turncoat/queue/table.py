@@ -322,6 +322,8 @@ class QueueTable:
         running = replace(
             job, phase="running", reason="", started=started, machines=machines, leaving=(), turns=turns
         )
+        if job.has_outputs and not job.started:
+            running = replace(running, counts_stays=True)
         when, writes = stops.noting_resume(self._etcd, job.run) if job.started else ([], [])
         return self._swap(job, running, *writes, when=when)
 

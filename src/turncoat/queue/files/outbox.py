@@ -7,6 +7,9 @@ folder's name gets `.over`. One change of the job then names the new pack, and t
 So nothing goes missing unnoticed. A stay that is due and has no folder was on a disk that is lost. Plug-ins
 sync nothing, so one that an earlier node neither handed over nor synced may lack its last writes.
 A machine that returns after the job has closed still hands over what it has.
+
+Release 0.8.0 named no stays. So a job that it started has an *earlier* one due from every machine, which has
+no folder, and is settled once the machine has nothing of that job outside a stay.
 """
 
 import os
@@ -21,6 +24,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.queue.errors import NotNow
 from turncoat.queue.failures import Failures
@@ -33,11 +37,25 @@ from turncoat.spec.frozen.index import FOLDER, read_index
 from turncoat.system.files import make_folder, names_in, sync, sync_tree
 from turncoat.system.scratch import remove_tree, written_in
 
+HOST, SCORER = "host", "scorer"
 OVER = ".over"
 NAMED_FILE, SYNCED_FILE = "named", "synced"  # in a stay: once its job has named it, and once it is durable
 JOBS_AT_ONCE = 4
 RETRY_S = 1.0
 POLL_S = 0.05
+
+
+def with_earlier_stays(cluster: Cluster, job: Job) -> Job | None:
+    """None unless release 0.8.0 has started it, and it lacks them."""
+    if job.counts_stays or not (job.has_outputs and job.started and job.live):
+        return None
+    due = {_earlier(HOST, machine): machine for machine in (*cluster.members, *job.machines, *job.leaving)}
+    due |= {_earlier(SCORER, keeper): keeper for keeper in cluster.keepers}
+    return replace(job, outputs_due=job.outputs_due | due, counts_stays=True)
+
+
+def _earlier(role: str, machine: int) -> str:
+    return f"{role}-earlier-{machine}"
 
 
 class Outbox:
@@ -53,7 +71,7 @@ class Outbox:
         is_at_work: Callable[[str], bool],
     ) -> None:
         self._table, self._job_files, self._machine, self._role = table, job_files, machine, role
-        self._scratches, self._is_at_work = scratches, is_at_work
+        self._scratches, self._is_at_work, self._earlier = scratches, is_at_work, _earlier(role, machine)
         self._pool = ThreadPoolExecutor(JOBS_AT_ONCE, thread_name_prefix="outputs")
         self._chores: dict[str, Future[None]] = {}  # by run
         self._locks: dict[str, threading.RLock] = {}  # likewise, for beginning and ending its stays
@@ -78,7 +96,7 @@ class Outbox:
         """Whether the run's own folder must stay for now."""
         if not job.has_outputs or job.phase == "deleting":
             return False
-        return bool(self._current(job.run) or (job.live and self._written(job.run)))
+        return bool(self._current(job.run) or (self._takes_stays(job) and self._written(job.run)))
 
     def tick(self) -> None:
         self._chores = {run: chore for run, chore in self._chores.items() if not chore.done()}
@@ -120,6 +138,9 @@ class Outbox:
         due = job.outputs_due.items()
         return [stay for stay, machine in due if machine == self._machine and stay.startswith(self._role)]
 
+    def _takes_stays(self, job: Job) -> bool:
+        return job.live or self._earlier in job.outputs_due
+
     def _written(self, run: str) -> list[Path]:
         return list(filter(_is_folder, self._scratches(run)))
 
@@ -133,7 +154,7 @@ class Outbox:
         """Only once, since an old disk may bring back a stay that has been handed over."""
 
         def change(now: Job) -> Job | None:
-            if stay.name in now.outputs_due or not now.live or (stay / NAMED_FILE).exists():
+            if stay.name in now.outputs_due or not self._takes_stays(now) or (stay / NAMED_FILE).exists():
                 return None
             return replace(now, outputs_due=now.outputs_due | {stay.name: self._machine})
 
@@ -169,8 +190,11 @@ class Outbox:
                 for stay in filter(None, [self._current(run)]):
                     self._end(job, stay)
             job, stays = self._table.jobs.get(job.id, job), {each.stem: each for each in folder.glob("*")}
+            due, current = self._due(job), self._current(run)
+            if self._written(run) and not (current and current.name in due):
+                due = [name for name in due if name != self._earlier]
         over = [stay for stay in stays.values() if stay.suffix == OVER]
-        if names := [name for name in self._due(job) if name not in stays or stays[name] in over]:
+        if names := [name for name in due if name not in stays or stays[name] in over]:
             self._hand_over(job, {name: stays.get(name) for name in names})
         self._remove(over)
         with self._lock_of(run), suppress(OSError):
@@ -180,7 +204,7 @@ class Outbox:
         here = sorted(filter(None, stays.values()), key=lambda stay: stay.stat().st_mtime_ns)
         pack = outputs.pack(self._job_files, job, self._machine, self._files_of(job, here))
         losses: dict[Loss, bool] = {
-            "wiped": not all(stay and stay.exists() for stay in stays.values()),
+            "wiped": not all(it and it.exists() for name, it in stays.items() if name != self._earlier),
             "crashed": any(stay.exists() and not self._is_whole(stay) for stay in here),
         }
         pack.losses.update(loss for loss, has_happened in losses.items() if has_happened)

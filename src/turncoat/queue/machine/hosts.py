@@ -27,7 +27,7 @@ from turncoat.protocol.timing import Timing
 from turncoat.queue.errors import NotNow
 from turncoat.queue.failures import JobFailures
 from turncoat.queue.files.job_files import JobFiles
-from turncoat.queue.files.outbox import Outbox
+from turncoat.queue.files.outbox import HOST, Outbox
 from turncoat.queue.files.own_folders import is_of_a_job
 from turncoat.queue.job import Job, id_of
 from turncoat.queue.policy.demand import SHORTEST_STEP_S
@@ -71,7 +71,7 @@ class Hosts:
         self._starting = threading.Lock()
         self._failures, self._tending = JobFailures(), f"hosting it on machine {machine.index}"
         self.problems: dict[str, str] = {}
-        self.outbox = Outbox(table, job_files, machine.index, "host", self._scratches, self._is_at_work)
+        self.outbox = Outbox(table, job_files, machine.index, HOST, self._scratches, self._is_at_work)
 
     def tick(self) -> None:
         self._chores = {run: chore for run, chore in self._chores.items() if not chore.done()}
@@ -140,6 +140,7 @@ class Hosts:
         for folder in filter(is_of_a_job, self._machine.folder.glob("logs/*")):
             job = jobs.get(job_id := id_of(folder.name))
             is_old = folder.stat().st_mtime < before and (job is None or (job.ended or math.inf) < before)
+            is_old &= not (job and self._machine.index in job.outputs_due.values())  # 0.8.0 put them here
             if is_old or (job.phase == "deleting" if job else int(job_id) <= last_id):
                 remove_tree(folder)
 

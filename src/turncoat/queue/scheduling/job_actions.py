@@ -35,7 +35,7 @@ from turncoat.queue.access import name_of_secret
 from turncoat.queue.errors import NotNow
 from turncoat.queue.files import job_logs, outputs
 from turncoat.queue.files.job_files import JobFiles
-from turncoat.queue.files.outbox import Outbox
+from turncoat.queue.files.outbox import SCORER, Outbox, with_earlier_stays
 from turncoat.queue.job import OUTCOMES, Job, Measure, Outcome, Pace, Speed
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.demand import need_of
@@ -87,7 +87,7 @@ class JobActions:
             table,
             job_files,
             index,
-            "scorer",
+            SCORER,
             lambda run: [job_files.live_folder(run) / SCRATCH],
             self._is_scorer_at_work,
         )
@@ -158,6 +158,8 @@ class JobActions:
                 ledger.delete()
 
     def score(self, job: Job) -> SupervisedScorer:
+        if job.has_outputs:
+            self._table.amend(job.id, partial(with_earlier_stays, self._cluster))
         with self._job_files.lock_of(job.run), self._lock:
             if job.run not in self._scorers:
                 self._job_files.scoring.add(job.run)
