@@ -10,4 +10,5 @@
 - **Wrong guess.** I first meant to keep the leaving members in etcd until the files were copied. That may take hours, in which each of their restarts leaves a dead voter. The store and the member can leave apart.
   The seeded model first hung for two faults of its own: its disks learned of no commit at an election, and it copied no faster than it committed.
   My first version hung for good in the sixth change of a longer real run. All were killed as the fourth voter had just removed itself, and no other disk knew that to be committed. The model had missed it, since all its disks heard of a commit alike.
+  Another such run lost its quorum to one wiped keeper. A former keeper was still stopping when the next change named it, and it joined etcd on its way out. One that stops now does not.
 - **Tests.** tests/service/test_keeper_phases.py takes both directions through each phase and fault. test_keeper_faults.py has real nodes with files of their own, the dead voters, and a leader with the old list. `TURNCOAT_KEEPER_FAULTS="SEED ROUNDS"` makes it longer.

@@ -165,11 +165,12 @@ class Keeper:
 
     def _finish(self, chores: list[threading.Thread]) -> None:
         """Leave complete copies, and stay until keepers that stop at the same time have theirs."""
-        self._is_finishing = True
+        self._is_finishing = self._membership.is_stopping = True
         self._stopping.set()
         deadline = time.monotonic() + FINISH_LIMIT_S
         if self._is_incarnate.is_set():
-            _wait_until(lambda: self._membership.role == "voter", REJOIN_LIMIT_S)
+            if self._index in self._cluster.keepers:
+                _wait_until(lambda: self._membership.role == "voter", REJOIN_LIMIT_S)
             is_fenced = _wait_until(lambda: not self._writes, FENCE_LIMIT_S)
             _wait_until(lambda: not any(chore.is_alive() for chore in chores), FENCE_LIMIT_S)
             try:

@@ -169,9 +169,10 @@ class KeeperTender:
     def _retire(self) -> None:
         """Its member has left before it stops, and it has stopped before its disk is touched."""
         cluster, machine = self._cluster, self._machine
+        reports = survey(cluster)  # first, so that a next change has no time to make it a member again
         is_member = any(keeper_named(each.name) == machine.index for each in self._store.members())
         known = _learn_surely(cluster, self._store)
-        if is_member or machine.index in known.everyone or not change.is_remembered(known, survey(cluster)):
+        if is_member or machine.index in known.everyone or not change.is_remembered(known, reports):
             return
         if machine.has_keeper:
             machine.drop_keeper()  # and the next tick looks again

@@ -84,6 +84,7 @@ class EtcdMembership:
         self.role: Role = "waiting"
         self.is_serving = False  # a voter that has answered a linearizable read
         self.has_voted = False  # at any time since this keeper started
+        self.is_stopping = False
         self.reason = ""
         self._had_quorum = False  # at the last look
         self._since = self._patient_from = time.monotonic()  # of the role, and of waiting for a quorum
@@ -299,8 +300,8 @@ class EtcdMembership:
 
     def _may_join(self) -> bool:
         known = self._cluster.keeper_set
-        if self._keeper in known.joining:
-            return is_remembered(known, self._keepers.reports(known.keepers))
+        if self._keeper in known.joining:  # one that stops would only leave a dead voter
+            return not self.is_stopping and is_remembered(known, self._keepers.reports(known.keepers))
         return self._keeper in known.keepers
 
     def _is_mine(self, member: Member) -> bool:
