@@ -96,7 +96,7 @@ def test_a_note_names_its_defense_and_a_cancelled_run_reads_as_a_sentence(tmp_pa
 
 
 def test_a_curve_that_leaves_its_chart_has_coordinates_that_a_browser_takes(tmp_path):
-    make(tmp_path, "mean", [{}])
+    make(tmp_path, "mean", [{}, {}])  # Matplotlib cuts a line itself, but not its band
     make(tmp_path, "median", [{}])
     metrics = tmp_path / "mean-ipm-0/metrics.jsonl"
     metrics.write_text(metrics.read_text().replace('"distance":0.1', '"distance":1e37'))
