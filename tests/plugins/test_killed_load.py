@@ -50,10 +50,16 @@ def load():
 """
 
 
-def test_no_later_command_reads_it_until_it_is_deleted(tmp_path):
+@pytest.mark.parametrize("outputs", [[], ["../far"]])
+def test_no_later_command_reads_it_until_it_is_deleted(tmp_path, outputs):
     def simulate():
         return simulated(
-            project, cores=1, workers=4, steps=1, data={"file": write(project, "e", IN_PARTS, HERE)}
+            project,
+            outputs=outputs,
+            cores=1,
+            workers=4,
+            steps=1,
+            data={"file": write(project, "e", IN_PARTS, HERE)},
         )
 
     (project := tmp_path / "project").mkdir()

@@ -108,3 +108,10 @@ def test_a_deleted_job_ends_neither_the_following_nor_the_tracking_of_the_others
         ours.shutdown(socket.SHUT_WR)
         feed.serve(theirs)
     assert asked == [*"123123"]
+
+
+def test_a_job_that_ended_as_it_was_prepared_has_no_run_and_stops_nothing(tmp_path):
+    def never_started(*_):
+        raise WrongState("job 1 never started")
+
+    assert not commands._try_fetch(SimpleNamespace(fetch=never_started), "1", tmp_path / "1")

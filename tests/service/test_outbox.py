@@ -204,6 +204,15 @@ def test_a_job_that_this_release_starts_awaits_only_its_own_stays(node):
     assert with_earlier_stays(SimpleNamespace(members=[0], keepers=[0]), node.job) is None
 
 
+def test_a_machine_whose_disk_has_died_is_needed_only_until_the_job_closes(node):
+    node.begin()
+    node.table.write_health(0, Health(can_host=False))
+    node.table.refresh()
+    assert node.table.jobs_on(0, 4) == [node.id]
+    assert node.table.change(node.job, phase="closed", outcome="finished")
+    assert not node.table.jobs_on(0, 4)
+
+
 def test_the_limit_counts_the_files_own_bytes_over_all_stays(node, monkeypatch):
     monkeypatch.setattr(outputs, "MOST_BYTES", 1000)
     node.begin()

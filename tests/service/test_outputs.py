@@ -40,6 +40,13 @@ def metric(outputs, labels):
         file.write("metric")
     return 1.0
 """
+NOTING = """
+log = open("logs/steps.txt", "a")
+
+def defend(rows, step):
+    print(step, file=log)
+    return rows.mean(0)
+"""
 PLUGINS = {"writing": WRITING, "loading": LOADING, "poisoning": POISONING, "scoring": SCORING}
 SPEC = """
 workers = 4
@@ -93,3 +100,12 @@ def test_the_folders_exist_for_a_local_load_and_none_is_left_empty(tmp_path, wri
     command = [sys.executable, "-m", "turncoat", "simulate", "spec.toml", "--out", "run"]
     subprocess.run(command, cwd=tmp_path, check=True)
     assert (tmp_path / "logs").exists() == (tmp_path / "logs/loaded.txt").exists() == writes
+
+
+def test_a_log_that_stays_open_has_every_step(tmp_path):
+    (tmp_path / "spec.toml").write_text(SPEC + 'defense.file = "noting.py"')
+    (tmp_path / "loading.py").write_text(LOADING)
+    (tmp_path / "noting.py").write_text(NOTING)
+    command = [sys.executable, "-m", "turncoat", "simulate", "spec.toml", "--out", "run"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    assert {it for log in tmp_path.glob("run/**/steps.txt") for it in log.read_text().split()} == {*"123"}

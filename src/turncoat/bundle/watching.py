@@ -196,7 +196,7 @@ class Watcher:
                     publish()
         with turn_in(folder, is_alone=True):
             refuse_unfinished(folder)
-            caches = [each for each in written_in_shadow() if not self.frozen.is_output(each)]
+            caches = written_in_shadow()
             first, self._first_stamps = self._first_stamps, {}  # if it fails, its own writes are not to blame
             with (
                 noting_writes(folder, caches),

@@ -3,7 +3,7 @@
 import secrets
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -14,7 +14,7 @@ from turncoat.cli.display import FetchDisplay, plain
 from turncoat.cli.flags import AsJson, Sets, stoppable
 from turncoat.cli.remote import Cluster, Token, connect
 from turncoat.cli.tracking import Track, tracking_jobs
-from turncoat.queue.errors import BadRequest, NotFound, NotNow
+from turncoat.queue.errors import BadRequest, NotFound, NotNow, WrongState
 from turncoat.queue.job import JobView
 from turncoat.results.files import REPORT_FILE
 
@@ -164,10 +164,7 @@ def fetch(
         if (folder := out / job.id).exists() and not (folder.is_dir() and not any(folder.iterdir())):
             if not (client.is_fetched(job, folder) if job.over else is_run_of(job, folder)):
                 others.append(str(folder))
-        elif job.over and job.started is not None:
-            with _unless_deleted(job.id):
-                _fetch(client, job.id, folder)
-        else:
+        elif not (job.over and job.started is not None and _try_fetch(client, job.id, folder)):
             print(f"job {job.id} has no run to fetch: it is {job.state} at step {job.step}", file=sys.stderr)
     if others:
         what = "holds another run than its job's, or only a part of it"
@@ -177,6 +174,15 @@ def fetch(
 
     write_report([out], out / REPORT_FILE)
     print(out / REPORT_FILE)
+
+
+def _try_fetch(client: "Client", job_id: str, out: Path) -> bool:
+    """False for a job that got its machines, and ended before it was prepared."""
+    with suppress(WrongState):
+        with _unless_deleted(job_id):
+            _fetch(client, job_id, out)
+        return True
+    return False
 
 
 def _fetch(client: "Client", job_id: str, out: Path) -> Path:

@@ -227,11 +227,12 @@ class QueueTable:
         """Those that run on it, in a cluster of so many machines, or await their outputs from it."""
         running = [job for job in self.kept.started if job.phase == "running"]
         jobs = [job.id for job in running if machine in (*job.placed(count), *job.leaving)]
-        return [*dict.fromkeys(jobs + (self.owed_by(machine) if machine in self.up(AWAY_S) else []))]
+        health = self.up(AWAY_S).get(machine)
+        return [*dict.fromkeys(jobs + (self.owed_by(machine, health.can_host) if health else []))]
 
-    def owed_by(self, machine: int) -> list[str]:
-        """The jobs whose outputs it has yet to hand over."""
-        due = (job for job in self.kept.with_outputs_due if job.phase != "deleting")
+    def owed_by(self, machine: int, works: bool = True) -> list[str]:
+        """The jobs whose outputs it has yet to hand over. Unless it `works`, only until they close."""
+        due = (job for job in self.kept.with_outputs_due if job.live or (works and job.phase == "closed"))
         return [job.id for job in due if machine in job.outputs_due.values()]
 
     def change_roster(self, change: Callable[[MachineRoster], MachineRoster], by: Grant | None) -> None:

@@ -181,7 +181,9 @@ class NodeDaemon:
 
     def _is_needed(self) -> bool:
         jobs = self._table.jobs_on(self._index, len(self._cluster.machines))
-        return bool(self._hosts.hosted() or jobs or self._table.owed_by(self._index))
+        return bool(
+            self._hosts.hosted() or jobs or self._table.owed_by(self._index, not self._fitness.host_problem)
+        )
 
     def _on_roster(self, roster: MachineRoster) -> None:
         own = self._cluster.machines[self._index]

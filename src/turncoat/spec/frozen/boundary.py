@@ -37,6 +37,7 @@ from turncoat.spec.frozen.index import (
     read_index,
 )
 from turncoat.spec.frozen.libraries import other_versions
+from turncoat.spec.frozen.open_logs import flush_written_files, note_written_files
 from turncoat.spec.frozen.pinned import Pinned
 from turncoat.spec.frozen.redirection import (
     copy_through_links,
@@ -266,6 +267,8 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     if frozen.env is not None:
         view.withheld.watch()
     redirect_reads(view.redirect)
+    if frozen.outputs:
+        note_written_files()
     if frozen.is_ordered:
         show_links(view.link_text, view.redirect)
         show_entries(view.status, view.skipped_in)
@@ -429,6 +432,7 @@ def refused_read(told: str = "") -> str:
     Raises OSError if a fault of this machine's disk may be the cause.
     """
     try:
+        flush_written_files()
         return _view.verdict(told) if _view else next(iter(_unpinned), told)
     except OSError:
         _loader.end()  # the next has a new copy
