@@ -11,4 +11,6 @@
   The seeded model first hung for two faults of its own: its disks learned of no commit at an election, and it copied no faster than it committed.
   My first version hung for good in the sixth change of a longer real run. All were killed as the fourth voter had just removed itself, and no other disk knew that to be committed. The model had missed it, since all its disks heard of a commit alike.
   Another such run lost its quorum to one wiped keeper. A former keeper was still stopping when the next change named it, and it joined etcd on its way out. One that stops now does not.
+  A model tester then found three more. After two faults only the leaving keepers ran etcd, and no client asked them: now all are asked. `node --join` went by its old file, and now by what its disk remembers.
+  A machine with an unfit etcd exited for a change that had been called off: only a keeper that counts is now refused at its start. That last has no test.
 - **Tests.** tests/service/test_keeper_phases.py takes both directions through each phase and fault. test_keeper_faults.py has real nodes with files of their own, the dead voters, and a leader with the old list. `TURNCOAT_KEEPER_FAULTS="SEED ROUNDS"` makes it longer.

@@ -75,7 +75,7 @@ class Client(Etcd):
         pass
 
     def _state(self):
-        if not (self.world.has_quorum and any(self.world.nodes[k].votes for k in self.cluster.keepers)):
+        if not (self.world.has_quorum and any(self.world.nodes[k].votes for k in self.cluster.all_keepers)):
             raise NoQuorum("no answer")
         return self.world.log[-1]
 

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.service.test_outlook import JOB
+from tests.support import spare_port
 from turncoat.ledger import known_keepers
 from turncoat.ledger.cluster import KeeperSet, Machine, load_cluster, write_local_cluster, write_machines
 from turncoat.ledger.errors import ClusterError, NoQuorum
@@ -19,6 +20,7 @@ from turncoat.queue.job import FORMAT, KEEP_DAYS
 from turncoat.queue.policy.demand import Experience, task_of
 from turncoat.queue.policy.pool import Resources
 from turncoat.queue.scheduling.retention import RetentionSetting
+from turncoat.server import joining
 from turncoat.server.http.last_grants import LastGrants
 
 FIVE = [0, 1, 2, 3, 4]
@@ -29,13 +31,23 @@ def cluster(tmp_path):
     return load_cluster(write_local_cluster(tmp_path, 5))
 
 
-def test_clients_that_are_open_ask_the_new_keepers(cluster):
+@pytest.mark.parametrize("leaving", [[], [0, 1]])
+def test_clients_that_are_open_ask_the_new_keepers_and_any_that_may_still_vote(cluster, leaving):
     store, keepers = Etcd(cluster, 0), Keepers(cluster, 0)
-    cluster.follow(KeeperSet([2, 3, 4], leaving=[0, 1], version=4))
+    cluster.follow(KeeperSet([2, 3, 4], leaving=leaving, version=4))
     with pytest.raises(NoQuorum) as raised:
-        store.get("any", timeout_s=1)
-    assert "keeper 2" in str(raised.value) and "keeper 0" not in str(raised.value)
-    assert keepers.order == [2, 3, 4, 0, 1]
+        store.get("any")
+    assert [k for k in FIVE if f"keeper {k}" in str(raised.value)] == [*leaving, 2, 3, 4]
+    assert keepers.order == [2, 3, 4, *leaving]
+
+
+def test_a_machine_that_has_joined_asks_the_keepers_that_it_remembers(cluster, tmp_path, monkeypatch):
+    (tmp_path / "node").mkdir()
+    cluster.follow(KeeperSet([2, 3, 4], version=5))
+    known_keepers.Memory(cluster, tmp_path / known_keepers.OF_NODE).keep()
+    monkeypatch.setattr(joining, "join", lambda started, *_: started.keepers)
+    where = f"127.0.0.1:{spare_port(cluster)}"
+    assert joining.join_as(load_cluster(cluster.path), where, {}, tmp_path) == [2, 3, 4]
 
 
 def test_an_old_file_has_no_say_once_etcd_has_spoken(cluster):

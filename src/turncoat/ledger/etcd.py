@@ -196,7 +196,7 @@ class Etcd:
 
     @property
     def _gateway(self) -> Relayed | Gateway:
-        """To the keepers that the cluster has at present."""
+        """To the keepers of the moment. Those that are joining or leaving may be all that is left of etcd."""
         if (learned := self._cluster.learned.keeper_set) is not self._learned:
             if (asked := self._to_ask()) != self._asked:
                 self._asked, before = asked, self._way
@@ -207,7 +207,7 @@ class Etcd:
 
     def _to_ask(self) -> list[int]:
         machine = self._machine
-        return [machine] if self._only and machine is not None else self._cluster.keepers_from(machine)
+        return [machine] if self._only and machine is not None else self._cluster.holders_from(machine)
 
     def _open(self) -> Relayed | Gateway:
         cluster, is_few = self._cluster, self._urgent or self._machine in (None, *self._asked)

@@ -10,6 +10,7 @@ from pathlib import Path
 from turncoat.ledger.cluster import Cluster, Machine
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
+from turncoat.ledger.known_keepers import ask_around, recall
 from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.queue.access import is_loopback, uses_tls
 from turncoat.queue.roster import join
@@ -35,6 +36,7 @@ def join_as(cluster: Cluster, where: str, sizes: dict[str, float], folder: Path)
     except OSError as error:
         raise SpecError("--join", f"needs this computer's address and free ports: {error}.") from error
     has_said = False
+    recall(cluster, folder)
     with closing(Etcd(cluster)) as store:
         while True:
             try:
@@ -44,6 +46,7 @@ def join_as(cluster: Cluster, where: str, sizes: dict[str, float], folder: Path)
                 if not has_said:
                     print(f"Waiting for the keepers: {error}", file=sys.stderr)
                 has_said = True
+                ask_around(cluster)
                 time.sleep(RETRY_S)
     for key, size in sizes.items():
         if (known := getattr(cluster.machines[number], key) or 0) != size:

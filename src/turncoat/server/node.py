@@ -100,7 +100,7 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
     def notify(event: Event) -> None:
         log.info("%s", event.text)
 
-    if is_keeper := index in cluster.all_keepers:
+    if is_keeper := index in cluster.keepers:  # one that is joining or leaving is left to the tender
         check_etcd(len(cluster.keepers), [folder])
     with (
         lock_folder(folder),
