@@ -213,6 +213,27 @@ def test_a_machine_whose_disk_has_died_is_needed_only_until_the_job_closes(node)
     assert not node.table.jobs_on(0, 4)
 
 
+@pytest.mark.parametrize(
+    "room",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a pack is written on that disk"))],
+)
+def test_outputs_that_have_filled_the_disk_arrive(node, monkeypatch, room):
+    def scratch(plain=node.files.blobs.scratch):
+        if len([*node.disk.glob("**/logs/*")]) > room:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return plain()
+
+    monkeypatch.setattr(outputs, "MOST_BYTES", 2)
+    node.files.complete(node.job)
+    node.begin()
+    for name in "abcd":
+        node.write(name)
+    monkeypatch.setattr(node.files.blobs, "scratch", scratch)
+    node.is_at_work = False
+    node.outbox.close(time.monotonic() + 60)
+    assert node.stored() == [("a", "x"), ("b", "x")] and "beyond" in outputs.lack_of(node.job)
+
+
 def test_the_limit_counts_the_files_own_bytes_over_all_stays(node, monkeypatch):
     monkeypatch.setattr(outputs, "MOST_BYTES", 1000)
     node.begin()

@@ -35,11 +35,12 @@ from turncoat.queue.table import QueueTable
 from turncoat.results.files import BUNDLE
 from turncoat.spec.frozen.index import FOLDER, read_index
 from turncoat.system.files import make_folder, names_in, sync, sync_tree
-from turncoat.system.scratch import remove_tree, written_in
+from turncoat.system.scratch import FORKS, remove_tree, written_in
 
 HOST, SCORER = "host", "scorer"
 OVER = ".over"
 NAMED_FILE, SYNCED_FILE = "named", "synced"  # in a stay: once its job has named it, and once it is durable
+CUT_FILE = "cut"  # likewise, before what is beyond the limit goes
 JOBS_AT_ONCE = 4
 RETRY_S = 1.0
 POLL_S = 0.05
@@ -202,9 +203,19 @@ class Outbox:
 
     def _hand_over(self, job: Job, stays: dict[str, Path | None]) -> None:
         here = sorted(filter(None, stays.values()), key=lambda stay: stay.stat().st_mtime_ns)
-        pack = outputs.pack(self._job_files, job, self._machine, self._files_of(job, here))
+        for forks in [each for stay in here for each in stay.glob(f"*/*/{FORKS}")]:  # which only take room
+            remove_tree(forks)
+        files = list(self._files_of(job, here))
+        if beyond := outputs.beyond_limit(job, self._machine, files):  # they may have filled the disk
+            (here[0] / CUT_FILE).touch()
+            sync(here[0])
+            for file in beyond:
+                with suppress(PermissionError):
+                    Path(file).unlink()
+        pack = outputs.pack(self._job_files, job, self._machine, [it for it in files if it[1] not in beyond])
         losses: dict[Loss, bool] = {
             "wiped": not all(it and it.exists() for name, it in stays.items() if name != self._earlier),
+            "cut": any((stay / CUT_FILE).exists() for stay in here),
             "crashed": any(stay.exists() and not self._is_whole(stay) for stay in here),
         }
         pack.losses.update(loss for loss, has_happened in losses.items() if has_happened)

@@ -51,16 +51,28 @@ def is_pack(result: str) -> bool:
     return result.startswith(f"{OUTPUTS}-")
 
 
-def pack(job_files: JobFiles, job: Job, machine: int, files: Iterable[tuple[str, str]]) -> Pack:
+def beyond_limit(job: Job, machine: int, files: Iterable[tuple[str, str]]) -> set[str]:
+    """Those for which that machine's pack has no room."""
+    (size, count), beyond = job.outputs_size.get(machine, (0, 0)), set()
+    for _, file in files:
+        if (more := size + os.lstat(file).st_size) > MOST_BYTES or count == MOST_FILES:
+            beyond.add(file)
+        else:
+            size, count = more, count + 1
+    return beyond
+
+
+def pack(job_files: JobFiles, job: Job, machine: int, files: list[tuple[str, str]]) -> Pack:
     """That machine's, with these files too. Each comes with its name, as `/PROCESS/PATH`."""
     before, losses = job.results.get(_name_of(machine)), set[Loss]()
+    beyond = beyond_limit(job, machine, files)
     size, count = first = job.outputs_size.get(machine, (0, 0))
     with job_files.blobs.scratch() as scratch:
         if before:
             shutil.copyfile(job_files.need(before), scratch / OUTPUTS)
         with gzip.GzipFile(scratch / OUTPUTS, "ab", compresslevel=1, mtime=0) as archive:
             for name, file in files:
-                if size + os.lstat(file).st_size > MOST_BYTES or count == MOST_FILES:
+                if file in beyond:
                     losses.add("cut")
                     continue
                 try:
