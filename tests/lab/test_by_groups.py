@@ -113,6 +113,10 @@ def test_what_memory_cannot_hold_goes_to_a_disk_that_can(tmp_path, monkeypatch, 
     spill = room_to_replay(large, 4)
     assert spill.folder == tmp_path and spill.batch and spill.batch % large.layout.group == 0
     assert 2 << 30 < spill.resident_bytes + 2 * spill.batch * large.layout.input_bytes < 8 << 30
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "missing"))
+    with pytest.raises(CannotReproduce, match="takes no file"):
+        room_to_replay(large, 4)
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
     free["disk"] = 4 << 30
     with pytest.raises(CannotReproduce, match="Set TMPDIR"):
         room_to_replay(large, 4)

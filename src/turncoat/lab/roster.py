@@ -20,7 +20,7 @@ from turncoat.lab.attacks.backdoors import Dba, Neurotoxin
 from turncoat.lab.attacks.base import Attack, Batch, CraftedAttack, Tamper, Turn
 from turncoat.lab.attacks.copies import Mimic
 from turncoat.lab.attacks.noise import fractions, stratified
-from turncoat.lab.attacks.poison import Backdoor, LabelFlip, flatten, is_flat, triggered
+from turncoat.lab.attacks.poison import Backdoor, LabelFlip, flatten, triggered
 from turncoat.lab.attacks.solo import Rush
 from turncoat.lab.attacks.view import asked_of_view, may_ask
 from turncoat.lab.plugin.guard import Guard
@@ -212,10 +212,10 @@ class Roster:
         free = set(range(spec.workers)).difference(*(table.ids or () for table in spec.attack))
         for index, table in enumerate(spec.attack):
             where, table_seed = f"attack.{index}", derive(self.seed, "table", index)
-            guard = Guard(table, folder, where, (traits or {}).get(where)) if table.file else None
+            guard = Guard(table, folder, where, (traits or {}).get(where), spec.flaws) if table.file else None
             attack = guard.attack if guard else make_attack(table, where)
             if names_no_images(spec) and "square_triggers" not in spec.flaws:
-                flatten(attack, bool(guard))
+                flatten(attack)
             members = self._members(table, attack, sorted(free), table_seed, where)
             free -= members
             self.coalitions.append(Coalition(table, attack, members, table_seed, guard, where, spec))
@@ -397,8 +397,7 @@ class Roster:
             if isinstance(
                 attack := coalition.attack_of(worker), Backdoor
             ):  # whose `poison` may need to know the place
-                remote = None if is_flat(attack) else guard  # a flat one is all ours
-                poison_from = partial(remote.method, "poison_from") if remote else attack.poison_from
+                poison_from = partial(guard.method, "poison_from") if guard else attack.poison_from
                 x, y = poison_from(passed[coalition.name], self.spec.flaws, x, y, classes)
                 passed[coalition.name] += len(y)
             else:

@@ -578,6 +578,12 @@ FLAWS = (
         "",  # the run's note on its test loss says so
     ),
     Flaw("any_squares", "data", _has_own_data, ""),
+    Flaw(
+        "uninformed_subclasses",
+        "attack",
+        lambda spec: "ignore_label" in spec.data.settings and any(table.file for table in spec.attack),
+        "a plug-in that extends label_flip may flip labels into the ignored one",
+    ),
 )
 EDITION = len(FLAWS)
 EDITION_0_6, EDITION_0_7, EDITION_0_8 = 36, 69, 82

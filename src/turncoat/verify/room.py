@@ -8,6 +8,7 @@ from turncoat.bundle.needs import GIB, PYTORCH_BYTES, SIMULATED_INPUTS_PER_WORKE
 from turncoat.process.clean_process import CannotReproduce
 from turncoat.protocol.manifest import Manifest
 from turncoat.replay.slots import Spill
+from turncoat.system.disk import add_block
 from turncoat.system.room import RESERVE_BYTES, free_disk_bytes, free_memory_bytes
 
 ROOMY_SHARE = 0.8  # of the free memory, for a replay that keeps a momentum beside each input
@@ -31,11 +32,21 @@ def room_to_replay(manifest: Manifest, cores: int) -> Spill | None:
         )
     room = max(0, free - besides)
     resident, folder = int(RESIDENT_SHARE * room), Path(os.environ.get("TMPDIR") or LARGE_TEMPORARY)
-    if (spilled := inputs - resident) > 0 and spilled > (disk := free_disk_bytes(folder)) - RESERVE_BYTES:
+    spilled = inputs - resident
+    if lack := _lack_in(folder, spilled):
         raise CannotReproduce(
-            f"The files are sound, but {spilled / GIB:,.1f} GiB of a step's inputs do not fit in memory, and "
-            f"{folder} has {disk / GIB:,.1f} GiB free. Set TMPDIR to a folder with more room."
+            f"The files are sound, but a step's inputs do not fit in memory, and {folder} {lack}. "
+            "Set TMPDIR to a folder with more room."
         )
     group = layout.group or 1
     batch = min(BATCH_BYTES, (room - resident) // 2) // layout.input_bytes // group * group
     return Spill(folder, resident, max(batch, group) if spilled > 0 else 0)
+
+
+def _lack_in(folder: Path, size: int) -> str:
+    try:
+        add_block(folder)
+    except OSError as error:
+        return f"takes no file ({error.strerror})"
+    free = max(0, free_disk_bytes(folder) - RESERVE_BYTES)
+    return f"has room for {free / GIB:,.1f} of {size / GIB:,.1f} GiB" if size > free else ""

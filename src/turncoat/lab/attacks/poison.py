@@ -165,9 +165,9 @@ class Backdoor(Poisoning, kw_only=True):
         return marked.reshape(x.shape), y.masked_fill(y != IGNORED, self.target)
 
 
-def flatten(attack: Attack, is_plugin: bool) -> None:
+def flatten(attack: Attack) -> None:
     """Have a built-in trigger take each example as one row, since it is no image."""
-    if isinstance(attack, Backdoor) and not (is_plugin and attack._replaces("with_trigger", *PLANTING)):
+    if isinstance(attack, Backdoor):
         vars(attack)[FLAT] = True
 
 

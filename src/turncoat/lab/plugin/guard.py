@@ -6,7 +6,7 @@ twice to check that.
 
 import importlib
 from collections import Counter
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Collection, Hashable
 from functools import cache, partial
 from pathlib import Path
 from types import new_class
@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 
 from turncoat.lab.attacks.base import Attack
+from turncoat.lab.attacks.poison import is_flat
 from turncoat.lab.plugin import hooks
 from turncoat.plugins.channel import Offers
 from turncoat.plugins.process import PluginServer, plugin_at
@@ -22,6 +23,7 @@ from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.spec import PluginError
 from turncoat.spec.errors import Wavers
 from turncoat.spec.schema import AttackSpec
+from turncoat.training.data.poisoning import label_facts
 from turncoat.training.randomness import carried_states, take_carried
 from turncoat.training.repeating import FIRST_REPEATED, SHOWN_NAMES, is_repeated
 
@@ -32,7 +34,12 @@ OUTERMOST |= {"__post_init__", "touches", *hooks.CONSTANT}
 
 class Guard:
     def __init__(
-        self, table: AttackSpec, folder: Path, where: str, known: hooks.Traits | None = None
+        self,
+        table: AttackSpec,
+        folder: Path,
+        where: str,
+        known: hooks.Traits | None = None,
+        flaws: Collection[str] = (),
     ) -> None:
         """Raises SpecError for settings that it does not accept. With `known` traits it is not loaded."""
         self.name, self.folder, self._table = table.name, folder.absolute(), (table.settings, where)
@@ -44,6 +51,7 @@ class Guard:
         base: type[Attack] = getattr(importlib.import_module(f"{hooks.BUILT_IN}{module}"), name)
         self._replaced = traits.own.intersection(dir(base))
         self.attack = self._stand_in(base)
+        self._tells_facts = "uninformed_subclasses" not in flaws
         self.drew = False  # whether the last call used the global generators
         self._kept: list[str] = []  # the names of what has changed since it was loaded
         self._left: list[str] = []  # and in the last call
@@ -67,16 +75,20 @@ class Guard:
         self, own: PluginServer, hook: Callable[..., Any], *arguments: object, offers: Offers | None = None
     ) -> Any:
         result, self.drew, kept, self._left = own.call(
-            hooks.call, *self._table, hook.__name__, *arguments, offers=offers
+            hooks.call, *self._table, is_flat(self.attack), hook.__name__, *arguments, offers=offers
         )
         self._kept = self._kept or kept
         return result
 
     def method(self, name: str, /, *arguments: object, **named: object) -> Any:
         """Call one that takes and gives plain values. It draws as if it ran in this process."""
-        result, states = self.ask(hooks.method, name, arguments, named, carried_states())
+        result, states = self.ask(hooks.method, name, arguments, named, carried_states(), self.facts())
         take_carried(states)
         return result
+
+    def facts(self) -> list[object]:
+        """Of the labels that are being poisoned here, for the built-in code that the plug-in calls."""
+        return list(label_facts()) if self._tells_facts else []
 
     def is_due(self, sort: Hashable) -> bool:
         """Count a call that has just been made, and say whether `repeat` must follow it."""

@@ -1,6 +1,6 @@
 """Builds a researcher's attack in its own process, describes it, and calls its hooks."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import cache, cached_property, partial
 from types import SimpleNamespace
 from typing import Any, cast, get_args
@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from turncoat.lab.attacks.base import DECLINE, Attack, CraftedAttack, Turn
 from turncoat.lab.attacks.encoded import clear_padding
+from turncoat.lab.attacks.poison import flatten
 from turncoat.lab.attacks.solo import write_scaled
 from turncoat.lab.attacks.view import SealedView, View, asked_of_view
 from turncoat.lab.plugin.job import RemoteInputJob, RemoteTask
@@ -22,6 +23,7 @@ from turncoat.spec.frozen.boundary import before_poisoning
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import pack_state, unpack_state
 from turncoat.spec.old_patches import patching
+from turncoat.training.data.poisoning import knowing
 from turncoat.training.randomness import carried_states, positions, take_carried
 from turncoat.training.traces import changed, traces
 from turncoat.worker.hooks import Reply
@@ -83,12 +85,14 @@ def traits(settings: dict[str, Any], where: str) -> Traits:
 
 
 def call(
-    settings: dict[str, Any], where: str, hook: str, *arguments: object
+    settings: dict[str, Any], where: str, is_flat: bool, hook: str, *arguments: object
 ) -> tuple[object, bool, list[str], list[str]]:
     """Its result, whether it drew, and the names of what has changed since loading and in this call."""
-    if (key := repr((settings, where))) not in _built:
+    if (key := repr((settings, where, is_flat))) not in _built:
         with patching(for_good=True):
             attack = _build(settings, where)
+        if is_flat:
+            flatten(attack)
         _built[key] = attack, _traces(attack), _traces(attack)
     attack, first, last = _built[key]
     before = hook in ("craft", "learn") and positions()
@@ -97,13 +101,21 @@ def call(
     return result, bool(before) and before != positions(), changed(first, now), changed(last, now)
 
 
-def method(attack: Attack, name: str, arguments: list[Any], named: dict[str, Any], states: Any) -> object:
+def method(
+    attack: Attack,
+    name: str,
+    arguments: list[Any],
+    named: dict[str, Any],
+    states: Any,
+    facts: Iterable[Any] = (),
+) -> object:
     if name == "conventions":
         arguments[0] = msgspec.convert(arguments[0], Spec)
     if name in ("poison", "poison_from"):
         before_poisoning()
     take_carried(states)
-    return getattr(attack, name)(*arguments, **named), carried_states()
+    with knowing(facts):
+        return getattr(attack, name)(*arguments, **named), carried_states()
 
 
 def craft(attack: CraftedAttack, told: dict[str, Any], name: str) -> Floats | None:

@@ -7,6 +7,7 @@ from typing import Any
 from turncoat.lab.attacks.base import Tamper
 from turncoat.plugins import server
 from turncoat.spec.layout import Bytes, Floats, Layout
+from turncoat.training.data.poisoning import knowing
 from turncoat.training.randomness import carried_states, take_carried
 from turncoat.worker.hooks import InputJob
 
@@ -102,6 +103,7 @@ class RemoteTask:
         return next((name for name in ("model", "parent") if self.given.get(name, self) is array), array)
 
 
-def _tampered(tamper: Tamper, x: Any, y: Any, states: Any) -> object:
+def _tampered(tamper: Tamper, x: Any, y: Any, states: Any, facts: list[Any]) -> object:
     take_carried(states)
-    return tuple(tamper(x, y)), carried_states()
+    with knowing(facts):
+        return tuple(tamper(x, y)), carried_states()

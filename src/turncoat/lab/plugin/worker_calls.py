@@ -39,7 +39,9 @@ def write_input(guard: Guard, job: InputJob, turn: Turn, anew: bool = False) -> 
         given |= {name: array for name in FETCHED if own.point_to(array := getattr(job, name))}
         out = own.board(job.out.shape, np.uint8)
         told = (layout, job.task.classes, given), out, _plain(turn)
-        has_written, repeats = guard.ask_of(own, hooks.write_input, *told, offers=_Work(job, own).offers)
+        has_written, repeats = guard.ask_of(
+            own, hooks.write_input, *told, offers=_Work(job, own, guard).offers
+        )
         if not repeats:
             raise guard.wavers()
         if has_written:
@@ -77,8 +79,8 @@ def _plain(turn: Turn) -> dict[str, Any]:
 class _Work:
     """The other end of `job.Job` and `job.Task`."""
 
-    def __init__(self, job: InputJob, own: PluginServer) -> None:
-        self._job, self._server = job, own
+    def __init__(self, job: InputJob, own: PluginServer, guard: Guard) -> None:
+        self._job, self._server, self._guard = job, own, guard
         self._task: Any = job.task
         self._arrays = {name: getattr(job, name) for name in FETCHED}
         self.offers: Offers = {
@@ -105,6 +107,6 @@ class _Work:
         return lent, loss, name != "encode" and (tampers or not task.is_stack) and carried_states()
 
     def _tamper(self, x: Any, y: Any) -> Batch:
-        (x, y), states = self._server.ask("tamper", x, y, carried_states())
+        (x, y), states = self._server.ask("tamper", x, y, carried_states(), self._guard.facts())
         take_carried(states)
         return x, y

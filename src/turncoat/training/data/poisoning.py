@@ -1,6 +1,7 @@
 """The one way by which an attack changes examples, so that the ignored label counts in no loss."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, NamedTuple
 
@@ -22,14 +23,21 @@ def label_facts() -> LabelFacts:
     return _FACTS.get(LabelFacts())
 
 
+@contextmanager
+def knowing(facts: Iterable[Any]) -> Iterator[None]:
+    """Also in a plug-in's process, which is told them."""
+    token = _FACTS.set(LabelFacts(*facts))
+    try:
+        yield
+    finally:
+        _FACTS.reset(token)
+
+
 def poisoned(change: Callable[[Any, Any], Any], x: Any, y: Any, form: Form, handling: Handling) -> Any:
     """What `change` makes of these tensors."""
     ignored = handling.ignored_class
-    token = _FACTS.set(LabelFacts(ignored, form.tokens and y.ndim > 1 and not form.vocabulary))
-    try:
+    with knowing(LabelFacts(ignored, form.tokens and y.ndim > 1 and not form.vocabulary)):
         changed = change(x, y)
-    finally:
-        _FACTS.reset(token)
     if not changed or ignored == IGNORED:
         return changed
     new_x, labels = changed
