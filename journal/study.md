@@ -168,3 +168,9 @@ trimmed mean work on each coordinate, so slicing cannot change them.
 
 Bold marks a difference greater than the spread over seeds. Slicing weakens these defenses under attack, which is why it is not the default.
 These slices are 640 values wide, and the loss is mostly smaller with wider ones. [The journal](study.md#the-full-tables) has both comparisons with more seeds, and their commands.
+
+## Made again on 0.9.0
+
+The Min-Max rows and the FedAvg table came from code that 0.8.0 had mended, so the last three studies ran again, on e9bc5351.
+With 30 honest inputs, Min-Max moved by at most 0.2 points. The median's backdoor rate rose from 97.8 to 98.8%. The search gave the same settings and shares.
+The plain loop was within 0.6 points of the earlier table, and did not run again.
