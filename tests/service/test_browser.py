@@ -191,6 +191,7 @@ def test_signing_in_over_https_leaves_nothing_for_other_ports_and_a_sweep_shows_
             "",
             "1 cancelled",
             "1 failed",
+            "1 wrecked",  # ten steps leave both models below chance
         ]
 
         page.goto(cluster.url())
