@@ -112,3 +112,12 @@ def test_a_long_wait_for_an_answer_lasts_only_while_its_node_runs(monkeypatch, i
                 return
             with checking, pytest.raises(ConnectionError):
                 asked.result(PATIENCE_S)
+
+
+def test_so_does_an_upload(monkeypatch):
+    monkeypatch.setattr(access, "ASK_EVERY_S", 1)
+    monkeypatch.setattr(access, "SILENT_S", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        link = NodeLink(f"127.0.0.1:{paused.getsockname()[1]}", 60, None)
+        with closing(link), pytest.raises(ConnectionError):
+            link.request("PUT", "/", bytes(64 << 20))

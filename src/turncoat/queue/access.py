@@ -110,27 +110,30 @@ class NodeLink(http.client.HTTPConnection):
 
     def __init__(self, address: str, timeout_s: float, tls: ssl.SSLContext | None) -> None:
         super().__init__(address, timeout=timeout_s)
-        self._tls = tls
+        self._tls, self._answered = tls, threading.Event()
 
     def connect(self) -> None:
+        """Neither a pause nor a power loss of the node closes the connection. A long wait looks for both."""
         super().connect()
+        if (self.timeout or 0) >= LONG_WAIT_S:
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+                self.sock.setsockopt(socket.IPPROTO_TCP, option, ASK_EVERY_S)
+            self._answered = threading.Event()
+            watched = self.sock.dup(), self._answered
+            threading.Thread(target=self._watch, args=watched, name="link", daemon=True).start()
         if self._tls:
             self.sock = self._tls.wrap_socket(self.sock, server_hostname=NODE_NAME)
 
     def getresponse(self) -> http.client.HTTPResponse:
-        """Neither a pause nor a power loss of the node closes the connection. A long wait looks for both."""
-        if (self.timeout or 0) < LONG_WAIT_S:
-            return super().getresponse()
-        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-            self.sock.setsockopt(socket.IPPROTO_TCP, option, ASK_EVERY_S)
-        answered = threading.Event()
-        twin = socket.fromfd(self.sock.fileno(), self.sock.family, self.sock.type)
-        threading.Thread(target=self._watch, args=(twin, answered), name="link", daemon=True).start()
         try:
             return super().getresponse()
         finally:
-            answered.set()
+            self._answered.set()
+
+    def close(self) -> None:
+        self._answered.set()
+        super().close()
 
     def _watch(self, waiting: socket.socket, answered: threading.Event) -> None:
         with waiting, suppress(OSError):
