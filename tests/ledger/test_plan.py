@@ -3,9 +3,11 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
+from turncoat.ledger.cluster import KeeperSet
 from turncoat.ledger.network.messages import Report
-from turncoat.ledger.quorum.plan import RestartPlan, plan_restart
+from turncoat.ledger.quorum.plan import RestartPlan, awaited, plan_restart
 from turncoat.ledger.quorum.wal import Disk
 
 
@@ -117,3 +119,32 @@ def test_the_best_disk_is_told_of_a_removal_that_only_the_removed_one_knows_to_b
     """Or it would wait for three votes of four, where two start."""
     stayers = [disk(member, 9, commit=7, voters="abcd") for member in "abc"]
     assert plan(*stayers, disk("d", 9, commit=8, voters="abc")) == RestartPlan([0, 1], commit=8)
+
+
+def test_a_newer_disk_that_answers_is_not_outvoted_by_two_old_ones():
+    old = disk("a", 5), disk("b", 5)
+    assert plan(*old, disk("c", 9, commit=9)).start[0] == 2
+    assert plan(*old, replace(disk("z", 9, commit=9, voters="xyz"), known=frozenset("abcxyz"))).start == []
+
+
+@pytest.mark.parametrize("role", ["joining", "leaving"])
+@pytest.mark.parametrize(
+    ("voters", "silent", "counted"),
+    [
+        pytest.param("abc", [2], [2], id="a keeper"),
+        pytest.param("abcd", [2], [2], id="a keeper among four voters"),
+        pytest.param("abc", [3, 4], [], id="two without a vote"),
+        pytest.param("abcd", [3, 4], [], id="the fourth of four voters"),
+        pytest.param("abd", [3], [3], id="one of three voters"),
+        pytest.param("abde", [3, 4], [3, 4], id="two of four voters"),
+        pytest.param("abcde", [4], [4], id="one of five voters"),
+        pytest.param("abcde", [3, 4], [3, 4], id="two of five voters"),
+    ],
+)
+def test_a_restart_in_a_change_allows_for_each_silent_one_that_matters(role, voters, silent, counted):
+    reports = {
+        k: Report(role="waiting", disk=disk(member, 9, voters=voters))
+        for k, member in enumerate("abcde")
+        if k not in silent
+    }
+    assert sorted(awaited(KeeperSet([0, 1, 2], **{role: [3, 4]}), reports)) == counted

@@ -24,6 +24,7 @@ from turncoat.ledger.quorum.change import is_remembered
 from turncoat.ledger.quorum.restart import restart_all
 from turncoat.ledger.quorum.wal import Disk
 from turncoat.queue import keeper_change
+from turncoat.system.files import remove_folder
 
 MACHINES = range(5)
 
@@ -41,7 +42,7 @@ class State(NamedTuple):
 
 class Client(Etcd):
     def __init__(self, world, cluster):
-        self.world, self.cluster = world, cluster
+        self.world, self._cluster, self._machine, self._only = world, cluster, None, False
 
     def txn(self, when, then, otherwise=(), **_):
         keys, found = dict(self._state().keys), []
@@ -75,7 +76,7 @@ class Client(Etcd):
         pass
 
     def _state(self):
-        if not (self.world.has_quorum and any(self.world.nodes[k].votes for k in self.cluster.all_keepers)):
+        if not (self.world.has_quorum and any(self.world.nodes[k].votes for k in self._to_ask())):
             raise NoQuorum("no answer")
         return self.world.log[-1]
 
@@ -102,7 +103,7 @@ class Node:
     def start(self):
         self.cluster, self.is_up = self._load(), True
         self.tender = keeper_change.KeeperTender(self.cluster, self, Client(self.world, self.cluster))
-        if self.index in self.cluster.all_keepers:
+        if self.index in self.cluster.keepers:  # the tender starts one that is joining or leaving
             self.start_keeper()
 
     def start_keeper(self):
@@ -209,6 +210,7 @@ class World:
         for module in (keeper_change, known_keepers):
             monkeypatch.setattr(module, "Etcd", lambda cluster, *_, **__: Client(self, cluster))
         monkeypatch.setattr(keeper_change, "ASK_AROUND_EVERY_S", -1)
+        monkeypatch.setattr(keeper_change, "remove_folder", self._remove_folder)
         for name in ("check_etcd", "_problem_of_node", "file_problems"):
             monkeypatch.setattr(keeper_change, name, lambda *_: {})
         write_machines(self.file, [Machine(port=7400 + 100 * k, keeper=k in keepers) for k in MACHINES])
@@ -290,6 +292,11 @@ class World:
             and all(self.nodes[k].votes and len(self.nodes[k].steps) == self.steps for k in keepers)
             and all(n.has_keeper == (n.folder / "etcd").exists() == (n.index in keepers) for n in nodes)
         )
+
+    def _remove_folder(self, folder):
+        [node] = [each for each in self.nodes if each.folder == folder.parent]
+        assert not node.has_keeper, "a running keeper's disk is touched"
+        remove_folder(folder)
 
     def _on_start(self, keeper, order):
         self.nodes[keeper].heard = max(self.nodes[keeper].heard, order.commit)

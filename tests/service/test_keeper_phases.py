@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from tests.service.keeper_world import MACHINES, World
+from tests.service.keeper_world import MACHINES, Client, World
 from turncoat.ledger.errors import ClusterError
 
 THREE, FIVE = [0, 2, 4], [0, 1, 2, 3, 4]
@@ -92,6 +92,39 @@ def test_new_keepers_that_never_come_hold_up_neither_a_restart_nor_the_way_back(
     run(world, lambda: world.steps > 25)
     world.set_keepers(THREE)
     run(world, lambda: world.is_settled(THREE))
+
+
+def test_the_keepers_rejoin_through_two_that_are_leaving(tmp_path, monkeypatch):
+    world = begun(tmp_path / "world", FIVE, THREE, 0, monkeypatch)
+    client, members = Client(world, world.nodes[0].cluster), world.log[-1].members
+    for keeper in 2, 4:  # each restarts, and takes the first step of its rejoin
+        world.nodes[keeper].kill()
+        world.nodes[keeper].start()
+        client.remove(members[keeper])
+    world.nodes[0].kill()
+    world.nodes[0].start()
+    assert [node.index for node in world.nodes if node.votes] == [1, 3]
+    run(world, lambda: world.is_settled(THREE))
+
+
+@pytest.mark.parametrize("direction", DIRECTIONS)
+def test_a_change_neither_begins_nor_ends_while_a_keeper_lacks_a_jobs_files(tmp_path, monkeypatch, direction):
+    def file_problems(_, keepers):
+        asked.append(keepers)
+        return {keeper: "it lacks job 1" * (keeper == lacking) for keeper in keepers}
+
+    (before, after, _), asked, lacking = DIRECTIONS[direction], [], 2
+    world = World(tmp_path, before, random.Random(0), monkeypatch)
+    monkeypatch.setattr("turncoat.queue.keeper_change.file_problems", file_problems)
+    with pytest.raises(ClusterError, match=r"nothing was changed.*machine 2: it lacks job 1"):
+        world.set_keepers(after)
+    lacking = None
+    world.set_keepers(after)
+    asked, lacking = [], after[1]
+    run(world, lambda: len(asked) > 5 or not world.known.is_changing)
+    assert world.known.is_changing and all(node.has_keeper for node in world.nodes)
+    lacking = None
+    run(world, lambda: world.is_settled(after))
 
 
 def test_a_file_that_cannot_be_written_changes_nothing(tmp_path, monkeypatch):

@@ -10,12 +10,13 @@ from msgspec.structs import replace
 
 from tests.ledger.rig import Rig, Writer
 from tests.service.test_job_files import ended_job
-from turncoat.ledger import etcd
+from turncoat.ledger import etcd, known_keepers
+from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Effect, Etcd
 from turncoat.ledger.keyspace import Head, RunKeys, incarnation_key, pack
 from turncoat.protocol.lead import Status
-from turncoat.queue import kept, table
+from turncoat.queue import keeper_change, kept, table
 from turncoat.queue.access import Grant, Researcher
 from turncoat.queue.errors import NoToken, WrongState
 from turncoat.queue.job import FORMAT, Health
@@ -96,6 +97,24 @@ def test_no_write_has_an_effect_when_it_arrives_again_later(cluster, store):
         store.txn(*transaction)
     assert store.range("queue/") == stored
     assert fresh(cluster).kept.grants == {"ann": grant("ann", "late")}
+
+
+def test_files_are_named_only_if_they_were_stored_under_the_latest_keepers(cluster, store):
+    def take_step():
+        known = known_keepers.learn(other := load_cluster(cluster.path), store)
+        keeper_change._store(other, store, known, replace(known, version=known.version + 1))
+
+    def share():
+        seen.append(own.keeper_set.version - first)
+        if len(seen) == 1:
+            take_step()
+
+    first, seen = known_keepers.learn(own := load_cluster(cluster.path), store).version, []
+    copy = QueueTable(store, on_roster=lambda _: known_keepers.learn(own, store))
+    copy.submit("ann", "first", ended(1))
+    take_step()
+    copy.amend("1", lambda job: None if job.results else replace(job, results={"file": "blob"}), share)
+    assert seen == [1, 2]
 
 
 def test_a_key_is_remembered_until_the_last_of_its_jobs_has_gone(cluster, store):
