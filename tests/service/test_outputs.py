@@ -67,6 +67,23 @@ def outputs_of(run):
 
 
 @pytest.mark.cluster
+def test_a_jobs_outputs_are_fetched_with_it_from_each_machine(tmp_path):
+    with lasting_cluster(tmp_path, "--machines", "2") as lab:
+        lab.spec.with_name("writing.py").write_text(WRITING)
+        sets = "steps=3", "workers=4", "outputs=['logs']", "defense={file='writing.py'}"
+        [job] = lab.admin.submit(lab.spec, sets, machines=1)
+        ended = lab.admin.wait(job)
+        assert (ended.state, ended.reason, ended.machines) == ("finished", "", [1])
+        fetched = lab.admin.fetch(job, tmp_path / "out")
+    files = [path for path in (fetched / "outputs").rglob("*") if not path.is_dir()]
+    assert {path.relative_to(fetched).parts[1] for path in files} == {"1"}
+    assert {(path.parent.name, path.name, path.read_text()) for path in files} == {
+        ("logs", f"{step}.txt", str(step)) for step in (1, 2, 3)
+    }
+    assert Run(fetched).verify([3])
+
+
+@pytest.mark.cluster
 def test_every_hooks_outputs_arrive_also_from_a_removed_machine_and_go_with_the_job(tmp_path):
     with lasting_cluster(tmp_path, "--machines", "2") as lab:
         for name, source in PLUGINS.items():
