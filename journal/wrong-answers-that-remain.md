@@ -10,6 +10,7 @@
 | A job differs from a local run that its author could not make, or did not send | There is nothing to compare it with |
 | A run of an earlier release goes on with its flaws | Mending them would change its bits, and it would no longer verify. Its summary names each flaw that bears on it |
 | A diverged run is called `stopped` in its summary and its status alike | An interrupt just before that step leaves the same folder |
+| Most keepers start on old disks | [They are byte for byte those of a cluster that stopped earlier](bugs/old-majority-takes-steps-back.md) |
 | The time of a step in which all keepers' computers boot and have their dates set | [No clock has run on](bugs/restart-loses-steady-clock.md) |
 
 ## Open

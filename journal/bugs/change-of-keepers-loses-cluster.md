@@ -11,6 +11,7 @@
   The seeded model first hung for two faults of its own: its disks learned of no commit at an election, and it copied no faster than it committed.
   My first version hung for good in the sixth change of a longer real run. All were killed as the fourth voter had just removed itself, and no other disk knew that to be committed. The model had missed it, since all its disks heard of a commit alike.
   Another such run lost its quorum to one wiped keeper. A former keeper was still stopping when the next change named it, and it joined etcd on its way out. One that stops now does not.
-  A model tester then found three more. After two faults only the leaving keepers ran etcd, and no client asked them: now all are asked. `node --join` went by its old file, and now by what its disk remembers.
-  A machine with an unfit etcd exited for a change that had been called off: only a keeper that counts is now refused at its start. That last has no test.
+  A model tester then found three more: [only leaving keepers ran etcd](only-leaving-keepers-run-etcd.md), [`--join` went by its old file](joined-node-waits-for-former-keepers.md), and [an unfit etcd kept a node down](new-keeper-without-etcd-never-restarts.md).
+  The same tester took out guards one by one, and the model passed without six of them, since it deals one fault and has no jobs' files. Each now has a test.
 - **Tests.** tests/service/test_keeper_phases.py takes both directions through each phase and fault. test_keeper_faults.py has real nodes with files of their own, the dead voters, and a leader with the old list. `TURNCOAT_KEEPER_FAULTS="SEED ROUNDS"` makes it longer.
+  tests/ledger/test_change_steps.py and test_plan.py have the rules on members, and tests/service/test_table.py the fence.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tests.ledger.rig import LIMIT_S, Rig, Writer, eventually
 from tests.support import spare_port
+from tests.test_known_issues import holds, known
 from turncoat.ledger.cluster import (
     LOOPBACK,
     read_machines,
@@ -91,6 +92,25 @@ def test_the_one_current_disk_is_not_wiped_for_a_majority_of_old_ones(rig):
     rig.ready()
     rig.stop(2)
     assert "do not know" in refusal(rig.cluster.path, 2, current)
+
+
+@pytest.mark.cluster
+@known("they are byte for byte the disks of a cluster that stopped earlier")
+def test_two_old_disks_and_an_empty_one_take_no_step_back(rig):
+    writer = Writer(rig.cluster)
+    writer.write(1)
+    rig.ready()
+    rig.stop()
+    put_back = [rig.save_disk(keeper) for keeper in (0, 1)]
+    rig.start()
+    writer.write(2)
+    rig.ready()
+    rig.stop()
+    for each in put_back:
+        each()
+    rig.wipe(2)
+    rig.start()
+    holds(eventually(writer.ledger.read).step == 3)
 
 
 @pytest.mark.cluster

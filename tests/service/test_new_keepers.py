@@ -1,15 +1,20 @@
 """Every part goes by the keepers of the moment."""
 
 import asyncio
+import os
 import random
+import subprocess
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from tests.command import COMMAND
 from tests.service.test_outlook import JOB
-from tests.support import spare_port
+from tests.support import eventually, spare_port
+from tests.test_known_issues import holds, known
+from turncoat.launch.sandboxes import MARKER_FILE
 from turncoat.ledger import known_keepers
 from turncoat.ledger.cluster import KeeperSet, Machine, load_cluster, write_local_cluster, write_machines
 from turncoat.ledger.errors import ClusterError, NoQuorum
@@ -50,6 +55,28 @@ def test_a_machine_that_has_joined_asks_the_keepers_that_it_remembers(cluster, t
     assert joining.join_as(load_cluster(cluster.path), where, {}, tmp_path) == [2, 3, 4]
 
 
+@pytest.mark.cluster
+@pytest.mark.parametrize("role", ["joining", "leaving"])
+def test_an_unfit_etcd_does_not_keep_a_node_from_hearing_how_a_change_has_ended(cluster, tmp_path, role):
+    disk, programs, log = tmp_path / "disk", tmp_path / "bin", tmp_path / "node.log"
+    (disk / "node").mkdir(parents=True)
+    (disk / MARKER_FILE).touch()
+    cluster.follow(KeeperSet([0, 1, 2], version=2, **{role: [3, 4]}))
+    known_keepers.Memory(cluster, disk / known_keepers.OF_NODE).keep()
+    programs.mkdir()
+    (programs / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.3.25\n")
+    (programs / "etcd").chmod(0o755)
+    command = [*COMMAND, "node", f"--cluster={cluster.path}", "--machine=4", f"--folder={disk}"]
+    environment = os.environ | {"PATH": f"{programs}{os.pathsep}{os.environ['PATH']}"}
+    with log.open("w") as file, subprocess.Popen(command, env=environment, stdout=file, stderr=file) as node:
+        try:
+            eventually(lambda: node.poll() is not None or "machine 4 serves" in log.read_text())
+            assert node.poll() is None, log.read_text()
+            eventually(lambda: "is etcd 3.3" in log.read_text())
+        finally:
+            node.kill()
+
+
 def test_an_old_file_has_no_say_once_etcd_has_spoken(cluster):
     cluster.follow(KeeperSet([2, 3, 4], version=5))
     assert cluster.reread().keepers == [2, 3, 4]
@@ -85,6 +112,13 @@ def test_a_job_needs_as_much_on_each_keeper_as_before(stamp, first_count):
     job = replace(JOB, step=0, bundle=None, need=Resources(1, 1, 5e9, keepers=stamp))
     three = KeeperSet([0, 1, 2], first_count=first_count)
     assert task_of(job, None, 5, Experience({}, 0, {}), three).need.disk_bytes == pytest.approx(3e9)
+
+
+@known("0.8.0 stored a sum over the keepers, and not their number")
+def test_a_job_from_before_an_earlier_releases_change_needs_as_much_on_each_keeper_as_before():
+    job = replace(JOB, step=0, bundle=None, need=Resources(1, 1, 5e9, bundle_bytes=5e6))
+    three = KeeperSet([0, 1, 2], version=2)
+    holds(task_of(job, None, 5, Experience({}, 0, {}), three).need.disk_bytes == pytest.approx(3e9))
 
 
 def changed(setting, cluster, keepers):
