@@ -1,12 +1,13 @@
 """Clients that write down every answer. Each keeps to one node, so that no retry hides what a node said."""
 
+import io
 import itertools
 import ssl
 import threading
 import time
 import urllib.error
 import urllib.request
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import cache
 from http.client import HTTPException
 from pathlib import Path
@@ -16,8 +17,8 @@ import msgspec
 
 from checks.promises.evidence import CLIENTS, RECALL, RECEIPTS, Answer, Convicted, Recall, Receipt, Step
 from turncoat.ledger.cluster import load_cluster
-from turncoat.ledger.trust.keys import BROWSERS_CA_NAME
-from turncoat.queue.access import admin_token, url_of
+from turncoat.ledger.trust.keys import BROWSERS_CA_NAME, MACHINES_CA_NAME
+from turncoat.queue.access import NodeLink, admin_token, client_tls, url_of
 from turncoat.system.files import append_line, write_atomically
 
 TIMEOUT_S = 4.0
@@ -43,11 +44,14 @@ class Node:
         self._cluster, self._machine = load_cluster(cluster_file), machine
         self._token = admin_token(self._cluster)
 
+    def _headers(self, token: str | None) -> dict[str, str]:
+        return {"Authorization": f"Bearer {token or self._token}", "Content-Type": "application/json"}
+
     def send(self, method: str, path: str, body: object, timeout_s: float, token: str | None = None) -> bytes:
         request = urllib.request.Request(
             url_of(self._cluster.reread(), self._machine) + path,
             msgspec.json.encode(body) if body else None,
-            {"Authorization": f"Bearer {token or self._token}", "Content-Type": "application/json"},
+            self._headers(token),
             method=method,
         )
         tls = _trusting((self._cluster.keys_folder / BROWSERS_CA_NAME).read_text())
@@ -71,6 +75,24 @@ class Node:
 
     def convicted(self, job: str, timeout_s: float = TIMEOUT_S) -> list[Convicted]:
         return msgspec.convert(self.ask(f"jobs/{job}/view", None, timeout_s)["convicted"], list[Convicted])
+
+
+class JoinedNode(Node):
+    """One that the cluster file lacks, and that only the machines' authority vouches for."""
+
+    def __init__(self, cluster_file: Path, address: str) -> None:
+        super().__init__(cluster_file, 0)
+        self._address = f"{address}:{self._cluster.machines[0].http_port}"
+        authority = (self._cluster.keys_folder / MACHINES_CA_NAME).read_text()
+        self._tls = client_tls(ssl.PEM_cert_to_DER_cert(authority))
+
+    def send(self, method: str, path: str, body: object, timeout_s: float, token: str | None = None) -> bytes:
+        with closing(NodeLink(self._address, timeout_s, self._tls)) as link:
+            link.request(method, path, msgspec.json.encode(body) if body else None, self._headers(token))
+            data = (answer := link.getresponse()).read()
+        if answer.status != 200:
+            raise urllib.error.HTTPError(path, answer.status, answer.reason, answer.headers, io.BytesIO(data))
+        return data
 
 
 def follow(node: Node, job: str, path: Path, stop: threading.Event) -> None:

@@ -20,7 +20,7 @@ import msgspec
 import psutil
 
 from checks.promises.evidence import FAULTS, Fault
-from checks.promises.machines import KEEPERS, TURNCOAT, Machines, send_signal
+from checks.promises.machines import TURNCOAT, Machines, send_signal
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import Unavailable
 from turncoat.system.files import append_line
@@ -111,10 +111,10 @@ class Dealer:
         append_line(self._record / FAULTS, msgspec.json.encode(fault))
 
     def _keeper(self) -> int:
-        return self._victims.randrange(KEEPERS)
+        return self._victims.randrange(self._machines.keepers)
 
     def _other(self) -> int:
-        return self._victims.randrange(KEEPERS, self._machines.count)
+        return self._victims.randrange(self._machines.keepers, self._machines.count)
 
     def _any(self) -> int:
         return self._victims.randrange(self._machines.count)
@@ -172,7 +172,7 @@ class Dealer:
         ways = {"cannot send": outward, "cannot hear": inward} if one_way else {"cut off": outward + inward}
         text, pairs = self._victims.choice(list(ways.items()))
         self._machines.route(pairs, dropped=True)
-        quorum = 2 * sum(index < KEEPERS for index in rest) > KEEPERS
+        quorum = 2 * sum(index < self._machines.keepers for index in rest) > self._machines.keepers
         yield f"machines {sorted(side)} {text}", not quorum, sorted(side if quorum else rest)
         self._machines.route(pairs, dropped=False)
 

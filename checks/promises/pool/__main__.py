@@ -1,6 +1,8 @@
 """Run from the repository's root: unshare -rn python -m checks.promises.pool --help."""
 
+import signal
 import statistics
+import sys
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,10 +13,11 @@ import typer
 from checks.promises import figures
 from checks.promises import rules as job_rules
 from checks.promises.evidence import read_lines
-from checks.promises.machines import Machines
-from checks.promises.pool import results, rules
+from checks.promises.machines import KEEPERS, Machines
+from checks.promises.pool import results, rules, scripted
 from checks.promises.pool.load import MACHINES, Load
-from checks.promises.pool.record import BUSY, Pool, read_pool
+from checks.promises.pool.record import BUSY, ROUGH, Cases, Pool, read_pool
+from checks.promises.pool.rough import DECLARED_CORES, RoughLoad
 
 LINK_MBIT_S = 10_000.0
 BREACHES_SHOWN, SATURATED = 10, 95.0
@@ -40,14 +43,18 @@ def describe(pool: Pool) -> Iterator[str]:
             yield from (f"  {line}" for line in figures.describe(evidence) if figures.OUTSIDE not in line)
 
 
-def of_each_job(pool: Pool, promise: str) -> rules.Cases:
+def of_each_job(pool: Pool, promise: str) -> Cases:
     for job, evidence in pool.jobs.items():
         if evidence.recall.steps or not evidence.recall.cancelled:
-            breaches = list(job_rules.RULES[promise](evidence))
+            breaches = list(
+                job_rules.RULES[promise](
+                    scripted.with_own_faults(pool, job) if promise == "Live" else evidence
+                )
+            )
             yield from [(False, f"job {job}: {breach}") for breach in breaches] or [(True, "")]
 
 
-def tell(promise: str, cases: rules.Cases) -> bool:
+def tell(promise: str, cases: Cases) -> bool:
     found = list(cases)
     breaches = [text for holds, text in found if not holds]
     print(
@@ -63,6 +70,10 @@ def main(
     folder: Annotated[Path, typer.Argument(help="Is made, and gets the disks and record/.")],
     seed: int = 1,
     main_steps: Annotated[int, typer.Option(min=1, help="Of examples/main.toml.")] = 1000,
+    rough: Annotated[
+        int, typer.Option(min=0, help="Run the rough load instead, and deal its deck so many times.")
+    ] = 0,
+    keepers: Annotated[int, typer.Option(min=3, max=5, help="Of the rough load.")] = KEEPERS,
     recorded: Annotated[
         bool, typer.Option("--recorded", help="Only judge the folder's record again.")
     ] = False,
@@ -73,11 +84,21 @@ def main(
     if not recorded:
         folder.mkdir(parents=True)
         record.mkdir()
-        machines = Machines(folder.absolute(), MACHINES, LINK_MBIT_S)
-        try:
-            Load(machines, record, seed).run(main_steps)
-        finally:
-            machines.stop()
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # so that no disk stays frozen
+        if rough:
+            (record / ROUGH).touch()
+            count = max(MACHINES, keepers + 1)
+            machines = Machines(
+                folder.absolute(), count, LINK_MBIT_S, keepers=keepers, cores=DECLARED_CORES, last_joins=True
+            )
+            with machines.on_images():
+                RoughLoad(machines, record, seed).run(rough)
+        else:
+            machines = Machines(folder.absolute(), MACHINES, LINK_MBIT_S)
+            try:
+                Load(machines, record, seed).run(main_steps)
+            finally:
+                machines.stop()
     pool = read_pool(record)
     print(*describe(pool), sep="\n")
     verdicts = [tell(promise, of_each_job(pool, promise)) for promise in job_rules.RULES]

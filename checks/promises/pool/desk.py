@@ -8,7 +8,7 @@ import time
 import urllib.error
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,7 @@ import tomli_w
 from checks.promises import clients
 from checks.promises.evidence import CLIENTS, FAULTS, METRICS, WORKERS
 from checks.promises.local import ENDED, MIRROR_EVERY_S
-from checks.promises.machines import Machines
+from checks.promises.machines import Machines, address
 from checks.promises.mirror import Mirror
 from checks.promises.pool.jobs import Tables, plugins_of
 from checks.promises.pool.record import (
@@ -48,13 +48,15 @@ PROOFS = 2  # of each job
 class Desk:
     def __init__(self, machines: Machines, record: Path) -> None:
         self._machines, self.record = machines, record
-        self._nodes = [clients.Node(machines.cluster_file, k) for k in range(machines.count)]
+        self._nodes = [clients.Node(machines.cluster_file, k) for k in range(machines.listed_count)]
+        joiners = range(machines.listed_count, machines.count)
+        self._nodes += [clients.JoinedNode(machines.cluster_file, address(k)) for k in joiners]
         self._attended, self._turns = list[int](), itertools.count()
         self.admin = Client(machines.cluster_file, patience_s=PATIENCE_S)
         self._tokens: dict[str, str | None] = {ADMIN: None}
         self._threads, self._work = ThreadPoolExecutor(THREADS), list[Future[None]]()
         self._mirrors: dict[str, list[Mirror]] = {}
-        self._writing, self._mirroring, self.closed = threading.Lock(), threading.Lock(), threading.Event()
+        self._writing, self.mirroring, self.closed = threading.Lock(), threading.Lock(), threading.Event()
         self.views: dict[str, dict[str, Any]] = {}  # the latest of each job
 
     def meanwhile(self, work: Callable[..., None], *arguments: object) -> Future[None]:
@@ -135,6 +137,7 @@ class Desk:
         body = {
             "format": 1,
             "specs": [spec],
+            "trials": [],
             "files": {k: base64.b64encode(v).decode() for k, v in files.items()},
         }
         body |= {"machines": machines} if machines else {}
@@ -161,6 +164,14 @@ class Desk:
     def has_ended(self, job: str) -> bool:
         return self.views.get(job, {}).get("state") in ENDED
 
+    def _has_closed(self, job: str) -> bool:
+        """A cancelled job is listed as ended before that."""
+        if not self.has_ended(job):
+            return False
+        path = f"/api/jobs/{job}/steps?after={self.views[job]['step']}"
+        request = self.ask(ADMIN, self._next_node(), "GET", path)
+        return request.status == 404 or (request.status == 200 and request.body["job"]["state"] in ENDED)
+
     def wait(self, condition: Callable[[], object], limit_s: float) -> None:
         """The rules tell what did not happen in time."""
         deadline = time.time() + limit_s
@@ -181,14 +192,19 @@ class Desk:
                     self.meanwhile(clients.follow, self._nodes[k], job, path, stop)
                 self.closed.wait(MIRROR_EVERY_S)
                 self._mirror(job)
-                ended = ended or (time.time() if self.has_ended(job) else None)
+                ended = ended or (time.time() if self._has_closed(job) else None)
         finally:
             stop.set()
 
     def _mirror(self, job: str) -> None:
-        with self._mirroring:
+        with self.mirroring:
             for mirror in self._mirrors[job]:
-                mirror.catch_up()
+                with suppress(OSError) if self._machines.images else nullcontext():  # its disk may be dead
+                    mirror.catch_up()
+
+    def mirror_all(self) -> None:
+        for job in list(self._mirrors):
+            self._mirror(job)
 
     def fetch(self, job: str, name: str) -> None:
         asked, error, folder = time.time(), "", Path(JOBS, job, name)
@@ -201,8 +217,8 @@ class Desk:
     def gather(self, job: str, histories: clients.Histories) -> None:
         """Completes the job's record folder."""
         folder, deadline = self.record / JOBS / job, time.time() + PATIENCE_S
-        if self.has_ended(job):  # a cancelled job is listed so before it has closed
-            self.wait(lambda: self._nodes[self._next_node()].steps(job, 0).state in ENDED, PATIENCE_S)
+        if self.has_ended(job):
+            self.wait(lambda: self._has_closed(job), PATIENCE_S)
         self._mirror(job)
         while True:
             try:

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from checks.promises.dealer import HARSH_LENGTH_S, Blow, Dealer, Kind, Ongoing
-from checks.promises.machines import KEEPERS, TURNCOAT, Machines
+from checks.promises.machines import TURNCOAT, Machines
 from checks.promises.pool.record import ORDERLY
 from turncoat.ledger.client import Ledger
 
@@ -28,6 +28,7 @@ class PoolDealer(Dealer):
         super().__init__(machines, ledger, record, seed)
         self._view, self._draw = view, random.Random(f"pool {seed}")
         self._swapped: dict[bool, int] = {}
+        self._total: list[Kind] = [self._lose_everything, self._stop_everything]  # which need a longer calm
 
     def short_deck(self) -> list[Kind]:
         return [
@@ -58,8 +59,7 @@ class PoolDealer(Dealer):
         for count, card in enumerate(cards, start=1):
             length_s, calm_s = self._draw.uniform(*HARSH_LENGTH_S), self._draw.uniform(*CALM_S)
             self._deal(card, LONG_S if card == self._lose_for_long else length_s)
-            is_total = card in (self._lose_everything, self._stop_everything)
-            due = time.time() + (CALM_AFTER_ALL_S if is_total else calm_s)
+            due = time.time() + (CALM_AFTER_ALL_S if card in self._total else calm_s)
             yield count
             time.sleep(max(0.0, due - time.time()))
             if count >= len(deck) and not goes_on():
@@ -85,7 +85,8 @@ class PoolDealer(Dealer):
 
     def _swap(self, is_keeper: bool) -> AbstractContextManager[Blow]:
         """A keeper is only killed, unless all are ready."""
-        pool = range(KEEPERS) if is_keeper else range(KEEPERS, self._machines.count)
+        keepers = self._machines.keepers
+        pool = range(keepers) if is_keeper else range(keepers, self._machines.count)
         own = [machine for machine in self._view()["machines"] if machine in pool]
         index = self._swapped.setdefault(is_keeper, self._victims.choice(own or pool))
         is_safe = not is_keeper or keepers_are_ready(self._machines, READY_TRIES)

@@ -1,4 +1,4 @@
-"""The specs that the pool's researchers submit. Their plug-ins are those of examples/."""
+"""The specs that the pool's researchers submit. All plug-ins but one are those of examples/."""
 
 import os
 import random
@@ -21,6 +21,14 @@ OWN_DEFENSES: list[dict[str, Any]] = [
 ]
 DEFENSES = [*OWN_DEFENSES, {"name": "median"}, {"name": "multi_krum"}, {"name": "centered_clip"}]
 ATTACKS = ["alie", "ipm", "sign_flip", "label_flip", "false_accuser", "bad_owner", "equivocate", "min_max"]
+NOTING = "noting_worker.py"
+PHASES = ["send", "seal", "audit", "combine", "commit", "apply"]
+HOST_FAULTS: list[dict[str, Any]] = [
+    {"action": "kill", "target": "host", "seconds": 6},
+    {"action": "pause", "target": "host", "seconds": 2},
+    {"action": "terminate", "target": "host"},
+    {"action": "kill", "target": "leader"},
+]
 
 Tables = dict[str, Any]
 
@@ -69,6 +77,45 @@ def small_job(name: str, draw: random.Random) -> Tables:
     return spec | {"name": name, "seed": seed, "evaluate_every": EVALUATE_EVERY, "fault": scripted}
 
 
+def _noting(spec: Tables) -> Tables:
+    return spec | {"outputs": ["notes"], "worker": {"file": NOTING}}
+
+
+def long_job(name: str) -> Tables:
+    spec = _spec(16, ENDLESS, [32], {"name": "median"}, {"name": "alie", "share": 0.1}, "drop")
+    return _noting(spec) | {"name": name, "optimizer": {"rate": 0.002}, "storage": {"inputs_every": 100}}
+
+
+def _script(steps: int, draw: random.Random) -> list[Tables]:
+    def at(first: int, last: int) -> Tables:
+        return {"step": draw.randint(first, last), "phase": draw.choice(PHASES)}
+
+    where = draw.choice([{}, {}, {"machine": "all"}, {"machine": "leader"}])
+    others = {"target": draw.choice(["worker", "worker", "referee"]), "count": draw.choice([1, 3])}
+    return [
+        {"action": "kill", "target": "host", **where, **at(5, steps // 2)},
+        draw.choice(HOST_FAULTS) | at(steps // 2 + 1, steps),
+        {"action": "kill", "every": draw.choice([7, 19]), **others, **at(2, 11)},
+    ]
+
+
+def varied_job(name: str, draw: random.Random, number: int) -> Tables:
+    """By its number it has no liar, strikes its own hosts, or has outputs. Most checkpoints are thinned."""
+    spec = small_job(name, draw)
+    spec["storage"] = {
+        "snapshot_every": 5,
+        "keep_every": 20,
+        "inputs_every": draw.choice([10, 25]),
+        "ended_mb": 0,
+    }
+    if number % 4 == 0:
+        spec |= {"attack": [], "exchange": {"late": "wait"}}
+    if number % 3 == 1:
+        spec["fault"] = _script(spec["steps"], draw)
+    return _noting(spec) if number % 2 else spec
+
+
 def plugins_of(spec: Tables) -> dict[str, bytes]:
-    name = spec["defense"].get("file")
-    return {name: (EXAMPLES / name).read_bytes()} if name else {}
+    paths = [EXAMPLES / name] if (name := spec["defense"].get("file")) else []
+    paths += [Path(__file__).with_name(NOTING)] if "outputs" in spec else []
+    return {path.name: path.read_bytes() for path in paths}

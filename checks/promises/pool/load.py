@@ -8,6 +8,7 @@ import statistics
 import threading
 import time
 from collections import defaultdict
+from concurrent.futures import Future
 from contextlib import closing
 from pathlib import Path
 
@@ -19,7 +20,7 @@ from checks.promises.machines import Machines
 from checks.promises.pool import jobs
 from checks.promises.pool.desk import PATIENCE_S, Desk
 from checks.promises.pool.faults import READY_TRIES, PoolDealer, keepers_are_ready
-from checks.promises.pool.record import ADMIN, AFTERMATH, BUSY, Aftermath
+from checks.promises.pool.record import ADMIN, AFTERMATH, BUSY, KEEP_DAYS, Aftermath
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import load_cluster
 
@@ -38,32 +39,15 @@ class Load:
     def __init__(self, machines: Machines, record: Path, seed: int) -> None:
         self._machines, self._seed, self._desk = machines, seed, Desk(machines, record)
         self._calm, self._gathered = threading.Event(), set[str]()
+        self._users, self._numbers = list[Future[None]](), itertools.count()
 
-    def run(self, main_steps: int) -> None:
+    def run(self, size: int) -> None:
         desk = self._desk
         try:
-            wide = self._start_narrow_and_widen()
-            users = []
-            with closing(self._ledger(wide)) as ledger:
-                dealer = PoolDealer(self._machines, ledger, desk.record, self._seed, lambda: desk.views[wide])
-                for count in dealer.deal(dealer.short_deck()):
-                    if count == QUIET_FAULTS:
-                        rival = desk.submit(RIVAL, jobs.wide_job() | {"name": "rival"}, MACHINES - AT_FIRST)
-                    if count == QUIET_FAULTS + 2:
-                        desk.insist(RIVAL, "POST", f"/api/jobs/{rival}/cancel")
-                        users += [desk.meanwhile(self._research, name) for name in RESEARCHERS]
-                        users.append(desk.meanwhile(self._try_defenses))
-            desk.insist(WIDE_OWNER, "POST", f"/api/jobs/{wide}/cancel")
-            main = self._begin(MAIN_OWNER, jobs.main_job(main_steps), jobs.MAIN_MACHINES)
-            deadline = time.time() + MAIN_LIMIT_S
-            with closing(self._ledger(main)) as ledger:
-                dealer = PoolDealer(self._machines, ledger, desk.record, self._seed, lambda: desk.views[main])
-                for _ in dealer.deal(
-                    dealer.full_deck(), lambda: not desk.has_ended(main) and time.time() < deadline
-                ):
-                    say(f"the main job is at step {desk.views[main]['step']}")
+            self._machines.flags = [f"--keep-days={KEEP_DAYS}"]
+            self._strike(size)
             self._calm.set()
-            for user in users:
+            for user in self._users:
                 user.result()
             desk.wait(lambda: all(map(desk.has_ended, list(desk.views))), ENDING_S)
             say("gathering")
@@ -75,11 +59,37 @@ class Load:
             self._calm.set()
             desk.close()
 
+    def _strike(self, size: int) -> None:
+        """Deals one deck to a wide job, and another to so many steps of the main job."""
+        desk, wide = self._desk, self._start_narrow_and_widen()
+        with closing(self._ledger(wide)) as ledger:
+            dealer = PoolDealer(self._machines, ledger, desk.record, self._seed, lambda: desk.views[wide])
+            for count in dealer.deal(dealer.short_deck()):
+                if count == QUIET_FAULTS:
+                    rival = desk.submit(RIVAL, jobs.wide_job() | {"name": "rival"}, MACHINES - AT_FIRST)
+                if count == QUIET_FAULTS + 2:
+                    desk.insist(RIVAL, "POST", f"/api/jobs/{rival}/cancel")
+                    self._users += [desk.meanwhile(self._research, name) for name in RESEARCHERS]
+                    self._users.append(desk.meanwhile(self._try_defenses))
+        desk.insist(WIDE_OWNER, "POST", f"/api/jobs/{wide}/cancel")
+        main = self._begin(MAIN_OWNER, jobs.main_job(size), jobs.MAIN_MACHINES)
+        deadline = time.time() + MAIN_LIMIT_S
+        with closing(self._ledger(main)) as ledger:
+            dealer = PoolDealer(self._machines, ledger, desk.record, self._seed, lambda: desk.views[main])
+            for _ in dealer.deal(
+                dealer.full_deck(), lambda: not desk.has_ended(main) and time.time() < deadline
+            ):
+                say(f"the main job is at step {desk.views[main]['step']}")
+
+    def _small_job(self, name: str, draw: random.Random) -> jobs.Tables:
+        return jobs.small_job(name, draw)
+
     def _start_narrow_and_widen(self) -> str:
         """The first job is submitted while two machines are removed, and then gets to borrow them."""
         desk, late = self._desk, range(AT_FIRST, MACHINES)
         for index in range(AT_FIRST):
             self._machines.start(index)
+        self._machines.flags = []
         desk.admit([WIDE_OWNER, MAIN_OWNER, OWN_OWNER, RIVAL, *RESEARCHERS])
         for index in late:
             desk.admin.remove_machine(index)
@@ -118,7 +128,7 @@ class Load:
         """Submits one or two small jobs at a time, and cancels, fetches or deletes some."""
         desk, draw, names = self._desk, random.Random(f"{who} {self._seed}"), itertools.count()
         while not self._calm.wait(draw.uniform(*THINK_S) - THINK_S[0] * (not next(names))):
-            specs = [jobs.small_job(f"{who}-{next(names)}", draw) for _ in range(draw.choice([1, 1, 2]))]
+            specs = [self._small_job(f"{who}-{next(names)}", draw) for _ in range(draw.choice([1, 1, 2]))]
             width, whim, deletes = (
                 draw.choice([None, None, 2, 4]),
                 draw.random(),
@@ -158,17 +168,25 @@ def say(text: str) -> None:
 def aftermath_of(machines: Machines) -> Aftermath:
     is_ready, disks = keepers_are_ready(machines, 5 * READY_TRIES), machines.folder / "machines"
     folders = [path for k in range(machines.count) for path in machines.disk(k).glob("*/[0-9]*-*")]
-    commits, tracebacks = defaultdict(list), {}
+    commits, snapshots, tracebacks = defaultdict(list), defaultdict(list), {}
     for log in (path / "commits" for path in folders if (path / "commits").exists()):
         lasting = sorted(
             path.name for path in log.parent.rglob("*.*.*") if path.name.split(".")[1] in LASTING
         )
         commits[log.parent.name].append(hashlib.sha256(log.read_bytes() + str(lasting).encode()).hexdigest())
+        snapshots[log.parent.name].append(
+            sorted(int(path.name[:8]) for path in log.parent.glob("steps/*/*.snapshot.*"))
+        )
     for parent, _, names in os.walk(machines.folder):
         for log in (Path(parent, name) for name in names if name.endswith(".log") and not name[0].isdigit()):
             if log.exists() and (at := (text := log.read_bytes()).find(TRACEBACK)) >= 0:
                 shown = text[at : at + SHOWN_BYTES].decode(errors="replace")
                 tracebacks[str(log.relative_to(machines.folder))] = shown
     return Aftermath(
-        time.time(), is_ready, [str(path.relative_to(disks)) for path in folders], commits, tracebacks
+        time.time(),
+        is_ready,
+        [str(path.relative_to(disks)) for path in folders],
+        commits,
+        tracebacks,
+        snapshots,
     )

@@ -13,13 +13,20 @@ import msgspec
 from msgspec import Struct
 
 from checks.promises.evidence import FAULTS, RECALL, Evidence, Fault, read_job, read_lines
+from checks.promises.machines import KEEPERS
 from turncoat.queue.job import JobView
 
 REQUESTS, FETCHES, BUSY, AFTERMATH = "requests.jsonl", "fetches.jsonl", "busy.jsonl", "aftermath.json"
-JOBS, SPEC, RUN = "jobs", "spec.toml", "run"
+JOBS, SPEC, RUN, EVENTS = "jobs", "spec.toml", "run", "events.jsonl"
+ROUGH = "rough"  # a file that marks a record of that load
+KEEP_DAYS = 500  # not the default
+REPEATED_STEPS = 13  # of a job, by a branch of it
+LACK = "its outputs lack"  # begins the end of a reason
 ADMIN, STRANGER, REVOKED = "admin", "stranger", "revoked"  # who asks, besides the researchers
 ORDERLY = "all machines are stopped"
 CHANGED = "changed"  # ends the name of a spec that is sent under another's key
+
+Cases = Iterator[tuple[bool, str]]
 
 
 class Request(Struct, frozen=True):
@@ -59,6 +66,7 @@ class Aftermath(Struct, frozen=True):
         str, list[str]
     ]  # by run, a hash of each keeper's log of them and of its lasting files' names
     tracebacks: dict[str, str]  # by log, the end of its first
+    snapshots: dict[str, list[list[int]]] = {}  # by run, the steps of each keeper's checkpoints
 
 
 @dataclass
@@ -69,6 +77,7 @@ class Pool:
     fetches: list[Fetch] = field(default_factory=list)
     jobs: dict[str, Evidence] = field(default_factory=dict)
     aftermath: Aftermath | None = None
+    is_rough: bool = False
 
     def granted(self, method: str, pattern: str) -> Iterator[Request]:
         requests = (each for each in self.requests if each.method == method and each.status == 200)
@@ -84,6 +93,20 @@ class Pool:
         return dict(found)
 
     @cached_property
+    def followed_views(self) -> dict[str, list[tuple[Request, JobView]]]:
+        """The same of the requests for a job's steps."""
+        found = defaultdict(list)
+        for request in self.granted("GET", r"/api/jobs/\d+/steps.*"):
+            view = msgspec.convert(request.body["job"], JobView)
+            found[view.id].append((request, view))
+        return dict(found)
+
+    @cached_property
+    def keepers(self) -> int:
+        listings = (request.body["machines"] for request in self.granted("GET", "/api/machines"))
+        return max((sum(each["keeper"] for each in listed) for listed in listings), default=KEEPERS)
+
+    @cached_property
     def receipts(self) -> dict[str, Request]:
         """By job, the first request that acknowledged it."""
         latest_first = sorted(self.granted("PUT", "/api/submissions/.*"), key=lambda each: -each.answered)
@@ -94,6 +117,19 @@ class Pool:
         """When its owner first asked for each."""
         asked = (each for each in self.requests if each.method == "DELETE" and each.who != STRANGER)
         return {each.job: each.asked for each in sorted(asked, key=lambda each: -each.asked) if each.job}
+
+    def spec(self, job: str) -> dict[str, Any]:
+        """As it was submitted."""
+        return dict(self.receipts[job].sent["specs"][0]) if job in self.receipts else {}
+
+    def reason(self, job: str, told: str) -> str:
+        """Without what its outputs lack, if it has any. That changes when a machine returns with them."""
+        return told.partition(LACK)[0].removesuffix("; ") if self.spec(job).get("outputs") else told
+
+    def unattacked(self) -> list[str]:
+        """The jobs of which an unchanged branch must repeat the steps."""
+        waiting = (job for job, each in self.jobs.items() if each.waits_for_all and not each.attackers)
+        return [job for job in waiting if len(self.jobs[job].recall.steps) > REPEATED_STEPS]
 
     def is_kept(self, job: str, time: float) -> bool:
         return time < self.deletions.get(job, math.inf)
@@ -129,4 +165,5 @@ def read_pool(folder: Path) -> Pool:
         msgspec.json.decode(path.read_bytes(), type=Aftermath)
         if (path := folder / AFTERMATH).exists()
         else None,
+        (folder / ROUGH).exists(),
     )

@@ -2,8 +2,8 @@
 
 import math
 import os
+import re
 import subprocess
-from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -14,18 +14,18 @@ import msgspec
 
 from checks.promises.evidence import METRICS, Evidence, Step, read_lines
 from checks.promises.figures import steps_to_verify
-from checks.promises.machines import KEEPERS, TURNCOAT
-from checks.promises.pool.record import JOBS, ORDERLY, SPEC, Fetch, Pool
-from checks.promises.pool.rules import Cases
+from checks.promises.machines import TURNCOAT
+from checks.promises.pool.record import EVENTS, JOBS, ORDERLY, REPEATED_STEPS, SPEC, Cases, Fetch, Pool
 from checks.promises.rules import RESUME_S
 from turncoat.spec import load_spec
 
-STEPS, SUMMARY, EVENTS = "steps.jsonl", "summary.json", "events.jsonl"
+STEPS, SUMMARY = "steps.jsonl", "summary.json"
 COMMIT_BYTES = 64  # of a step in a store's commit log
 STEPS_LAG_S = 5.0  # of a running job's logs
 SMALL_WORKERS = 64  # up to which every step is verified
 LISTED_STALL_S = 8.0
 TIMED = ("time", "step_s", "audits_by_peers", "slices_by_owners")  # of the metrics
+LOSES_LOGS = re.compile("(empty|old|full) disk")
 ENDS = ("finished", "diverged", "failed", "stopped")
 
 
@@ -113,7 +113,7 @@ def _summaries(pool: Pool) -> Iterator[tuple[str, Evidence, Path, dict[str, Any]
 
 
 def courses(pool: Pool) -> Cases:
-    """What an ended job's files say of its pauses, its scores, its expelled and its own faults."""
+    """What an ended job's files say of its pauses, its scores and its expelled."""
     for job, evidence, run, summary in _summaries(pool):
         spec, metrics = load_spec(run.parent / SPEC), _lines(run / METRICS)
         status = msgspec.json.decode((run / "status.json").read_bytes())
@@ -129,12 +129,6 @@ def courses(pool: Pool) -> Cases:
                 each["worker"] in line["struck"] + line["left_out"] for line in metrics[each["step"] :]
             )
             yield not is_back, f"job {job} still counts the expelled worker {each['worker']}"
-        struck = Counter(
-            (each["step"], each["text"]) for each in _lines(run / EVENTS) if each["kind"] == "fault"
-        )
-        yield from (
-            (count == 1, f"job {job} was struck {count} times: {what}") for what, count in struck.items()
-        )
         paused = [one for answers in evidence.answers.values() for one in answers if one.state == "paused"]
         for a, b in pairwise(_lines(run / STEPS)):
             stops = [fault for fault in pool.near(a["time"], b["time"], RESUME_S) if ORDERLY in fault.text]
@@ -145,7 +139,11 @@ def courses(pool: Pool) -> Cases:
             is_right = bool(may_have) if "resumed" in b else not has_rested
             yield is_right, f"step {b['step']} of job {job} has resumed={b.get('resumed')}"
         ended = pool.views[job][-1][1].ended or 0
-        swaps = [fault for fault in pool.near(evidence.recall.started or 0, math.inf) if "disk" in fault.text]
+        swaps = [
+            fault
+            for fault in pool.near(evidence.recall.started or 0, math.inf)
+            if LOSES_LOGS.search(fault.text)
+        ]
         if summary["state"] == "finished" and not (swaps or pool.near(ended, ended + 10, 10)):
             logs = evidence.adoptions.items()
             done = {int(Path(name).stem) for name, log in logs if log and log[-1].step == spec.steps}
@@ -174,7 +172,8 @@ def pages(pool: Pool) -> Cases:
                 )
             for a, b in pairwise(steps):
                 meets_keepers = any(
-                    min(each.machines, default=0) < KEEPERS for each in pool.near(a["time"], b["time"], 10)
+                    min(each.machines, default=0) < pool.keepers
+                    for each in pool.near(a["time"], b["time"], 10)
                 )
                 if b["time"] - a["time"] > LISTED_STALL_S and not ("resumed" in b or meets_keepers):
                     is_listed = any(stall["step"] == a["step"] for stall in view["stalls"])
@@ -237,6 +236,22 @@ def branched(pool: Pool) -> Cases:
         yield from threads.map(branch, small)
 
 
+def repeated(pool: Pool) -> Cases:
+    """An unchanged branch of a fetched job has the models that the job itself went on to."""
+
+    def branch(job: str) -> tuple[bool, str]:
+        folder, history = pool.folder / JOBS / job, pool.jobs[job].recall.steps
+        at, out = len(history) - REPEATED_STEPS, folder / "repeated"
+        flags = f"--out={out}", f"--from={pool.run(job)}@{at}", f"--set=steps={REPEATED_STEPS}"
+        done = _turncoat("simulate", folder / SPEC, "--cores=1", *flags)
+        models = [step.model_hash for step in read_lines(out / STEPS, Step)]
+        is_same = not done.returncode and models == [step.model_hash for step in history[at:]]
+        return is_same, f"job {job} differs from its branch at step {at} {done.stderr[-300:]}"
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        yield from threads.map(branch, pool.unattacked())
+
+
 def simulated(pool: Pool) -> Cases:
     """Under late = "wait" and one key, neither faults nor machines change a bit or a conviction."""
 
@@ -269,4 +284,5 @@ RECOMPUTING: dict[str, Callable[[Pool], Cases]] = {
     "Every fetch verifies": verified,
     "No fault changes a bit": simulated,
     "Fetched jobs branch": branched,
+    "A branch repeats its job": repeated,
 }

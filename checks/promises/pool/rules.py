@@ -6,11 +6,12 @@ A rule yields each case that it applies to: whether that holds, and what to say 
 import math
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from itertools import pairwise
 
 from checks.promises.evidence import Fault
-from checks.promises.pool.record import CHANGED, REVOKED, STRANGER, Pool, Request
+from checks.promises.pool import lasting, scripted
+from checks.promises.pool.record import CHANGED, REVOKED, STRANGER, Cases, Pool, Request
 from checks.promises.rules import RESUME_S, UNWANTED_ENDS
 
 SETTLE_S = 10.0  # after a fault's start or end, for a new scheduler and for word of a machine
@@ -21,8 +22,21 @@ GAUGE_LAG_S, STALL_S = 4.0, 5.0
 BLAMED_S = 120.0  # for which a fault may leave its machine named slow
 STATUSES = (400, 401, 403, 404, 409, 413, 503)
 NO_QUORUM_NEEDED = ("/api/machines", "/metrics")
-
-Cases = Iterator[tuple[bool, str]]
+KINDS = ("paused", "is killed (", "cut off", "cannot", "empty disk", "old disk", "all machines")  # of faults
+ROUGH_KINDS = (
+    "lose power",
+    "full disk",
+    "hung disk",
+    "dead disk",
+    "corrupt disk",
+    "% of their packets",
+    "large packets",
+    "flapping",
+    "join",
+    "removed",
+    "backup",
+)
+MAY_STAY_UP = re.compile("hosts|full disk|packets|flapping|join|removed")  # and show no problem
 
 
 def _lost(faults: list[Fault]) -> set[int]:
@@ -44,10 +58,19 @@ def _is_settled(pool: Pool, request: Request) -> bool:
 
 def covered(pool: Pool) -> Cases:
     """A load that missed its point must not pass."""
-    widths = [[len(machines) for _, machines in job.placements()] for job in pool.jobs.values()]
-    yield any(a < b for each in widths for a, b in pairwise(each)), "no job was widened"
-    yield any(a > b for each in widths for a, b in pairwise(each)), "no job gave a machine back"
-    for kind in ("paused", "is killed (", "cut off", "cannot", "empty disk", "old disk", "all machines"):
+    if pool.is_rough:
+        for promise, rule in lasting.RULES.items():
+            yield any(rule(pool)), f"no case came up for: {promise}"
+        is_struck = any(
+            scripted.with_own_faults(pool, job).faults != pool.jobs[job].faults for job in pool.jobs
+        )
+        yield is_struck, "no job struck its own hosts"
+        yield bool(pool.unattacked()), "no job can be compared with its branch"
+    else:
+        widths = [[len(machines) for _, machines in job.placements()] for job in pool.jobs.values()]
+        yield any(a < b for each in widths for a, b in pairwise(each)), "no job was widened"
+        yield any(a > b for each in widths for a, b in pairwise(each)), "no job gave a machine back"
+    for kind in ROUGH_KINDS if pool.is_rough else KINDS:
         yield any(kind in fault.text for fault in pool.faults), f"no fault reads {kind!r}"
     for job in pool.receipts:
         yield job in pool.jobs, f"job {job} has no record"
@@ -139,7 +162,7 @@ def endings(pool: Pool) -> Cases:
             continue
         seen, end = min(request.answered for request, _ in ends), ends[-1][1]
         yield end.state not in UNWANTED_ENDS, f"job {job} has {end.state}: {end.reason}"
-        told = {(view.state, view.ended, view.reason.split(";")[0]) for _, view in ends}
+        told = {(view.state, view.ended, pool.reason(job, view.reason).split(";")[0]) for _, view in ends}
         yield len(told) == 1, f"job {job} has the endings {told}"
         yield len({view.accuracy for _, view in ends} - {None}) <= 1, f"the accuracy of job {job} changed"
         yield not any("incomplete" in view.reason for _, view in views), f"job {job} has incomplete results"
@@ -147,7 +170,8 @@ def endings(pool: Pool) -> Cases:
             if request.asked > seen:
                 yield view.over or "being cancelled" in view.reason, f"{request} has job {job} alive again"
             if view.state == "finished":
-                is_whole = view.step == view.steps and view.accuracy is not None and not view.reason
+                is_whole = view.step == view.steps and view.accuracy is not None
+                is_whole &= not pool.reason(job, view.reason)
                 is_whole &= view.accuracy == end.accuracy
                 yield is_whole, f"{request} has job {job} finished without its results"
         if end.state == "finished" and job in pool.jobs:
@@ -201,7 +225,7 @@ def machines(pool: Pool) -> Cases:
                     text,
                 )
             for fault in (
-                fault for fault in recent if number in fault.machines and "hosts" not in fault.text
+                fault for fault in recent if number in fault.machines and not MAY_STAY_UP.search(fault.text)
             ):
                 if fault.start + SETTLE_S < request.asked and request.answered < fault.end:
                     yield not each["up"] or bool(each["problem"]), f"{text}, though: {fault.text}"
@@ -262,7 +286,10 @@ def keepers(pool: Pool) -> Cases:
         for job, views in pool.views.items():
             if (last := views[-1][1]).step and pool.is_kept(job, found.time):
                 copies = found.commits.get(last.run, [])
-                yield len(copies) >= 3 and len(set(copies)) == 1, f"job {job} has the commit logs {copies}"
+                yield (
+                    len(copies) >= pool.keepers and len(set(copies)) == 1,
+                    f"job {job} has the commit logs {copies}",
+                )
                 if last.ended and found.time > last.ended + CLEARED_S:
                     left = [folder for folder in found.folders if f"/runs/{job}-" in folder]
                     yield not left, f"job {job} has ended, and {left} are left"
@@ -284,4 +311,6 @@ RULES: dict[str, Callable[[Pool], Cases]] = {
     "Jobs start in order, in time and in place": scheduling,
     "Keepers recover, and agree": keepers,
     "No log has a traceback": no_crash,
+    "A scripted fault strikes once": scripted.strikes,
+    **lasting.RULES,
 }

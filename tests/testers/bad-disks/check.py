@@ -22,6 +22,7 @@ sys.path[:0] = [str(ROOT), str(HERE.with_name("records"))]
 import net  # noqa: E402
 
 from checks.promises import clients  # noqa: E402
+from checks.promises.disks import Disk  # noqa: E402
 from checks.promises.mirror import Mirror  # noqa: E402
 from turncoat.spec import load_spec  # noqa: E402
 
@@ -36,7 +37,7 @@ PARTS = {  # machines, faults that are shuffled, and the last one
 
 class Rig(net.Cluster):
     def __init__(self, ns, out, images, count):
-        self.disks = [net.Disk(images, k, "8G") for k in range(count)]
+        self.disks = [Disk(images, k, "8G") for k in range(count)]
         super().__init__(ns, out / "cluster", count, cores=4)
         self.mounted = [threading.Lock() for _ in range(count)]  # or a mirror's open file keeps a disk busy
         self.mirrors = [Mirror(self.disk(k), out / f"record/workers/{k}", JOB) for k in range(count)]
@@ -91,13 +92,7 @@ class Faults:
             self.rig.start(k)
 
     def _damage(self, k):
-        """Logs are spared, since they are the evidence."""
-        rng = random.Random(self.rng.random())
-        for path in sorted(self.rig.disk(k).rglob("*")):
-            is_spared = path.suffix == ".log" or "adopted" in path.parts or path.is_symlink()
-            if not is_spared and path.is_file() and (size := path.stat().st_size) and rng.random() < 0.5:
-                with path.open("r+b") as file:
-                    file.write(rng.randbytes(min(512, size - file.seek(rng.randrange(size)))))
+        self.rig.disks[k].damage(random.Random(self.rng.random()))
 
     def _disks(self, machines, strike, undo):
         for k in machines:
@@ -131,16 +126,16 @@ class Faults:
         return self.power(self.all)
 
     def full_two(self):
-        return self._disks(self.rng.sample(KEEPERS, 2), net.Disk.fill, net.Disk.unfill)
+        return self._disks(self.rng.sample(KEEPERS, 2), Disk.fill, Disk.unfill)
 
     def full_all(self):
-        return self._disks(self.all, net.Disk.fill, net.Disk.unfill)
+        return self._disks(self.all, Disk.fill, Disk.unfill)
 
     def hang(self):
-        return self._disks([self._one()], net.Disk.freeze, net.Disk.thaw)
+        return self._disks([self._one()], Disk.freeze, Disk.thaw)
 
     def hang_two(self):
-        return self._disks(self.rng.sample(KEEPERS, 2), net.Disk.freeze, net.Disk.thaw)
+        return self._disks(self.rng.sample(KEEPERS, 2), Disk.freeze, Disk.thaw)
 
     def dead(self):
         self.rig.mirror([k := self._one()])
