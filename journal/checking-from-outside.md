@@ -351,6 +351,23 @@ It dealt 20 faults to 47 jobs, of which 43 finished and four were cancelled: 6,3
 
 The checker's changes after a record, in the table above, were read by a second model tester, who found them justified.
 
+## The second checker's rules and faults come back
+
+Deleting it had lost two more rules than are named above: no commit while paused, and that a closed job's whole reason stays. All six are back, each with planted breaches in tests/promises/test_pool.py,
+and so is a rule on `outputs`. The faults are [a second load](../checks/promises/README.md#on-bad-disks-and-links), so that the first keeps its workload and needs no root.
+Not back are rolling restarts, resets, two faults at once, and most attacks and kinds of spec.
+
+Its author ran it once to the end, with seed 1 and five keepers. Six machines shared 4 cores, which were over 95% busy in 266 of 403 s. It dealt all 13 faults to 13 jobs. Two earlier starts were cut short before any verdict.
+
+| Rule | Result |
+| --- | --- |
+| Ordered | **Broken.** Just after a machine's disk had hung for 10 s, its host took step 47 as a whole state twice, and workers logged it twice without a restart. Open, and not yet repeated |
+| Live | **Broken 9 times**, with gaps of up to 120 s across several faults. Not traced, and these cores say little about times |
+| Live, 5 more times | The checker awaited the workers of a job that was paused throughout. It no longer does |
+| No log has a traceback | All 14 logs had only the load's own plug-in raising on a full disk, which the manual allows. That one traceback is now passed over, and any other in the log still counts |
+
+Those two changes came after the record.
+
 ## Smaller findings
 
 - `turncoat keepers` now and then said "restoring" of a healthy keeper in a live run, which is probably why 4 of 11 planned replacements of a

@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import os
 import random
+import re
 import statistics
 import threading
 import time
@@ -33,6 +34,9 @@ CANCELLED_SHARE, FETCHED_SHARE, DELETED_SHARE = 0.15, 0.25, 0.2
 MAIN_LIMIT_S, ENDING_S = 600.0, 180.0
 LASTING = ("record", "lab", "input")  # kinds of stored files that are never thinned
 TRACEBACK, SHOWN_BYTES = b"Traceback (most recent call last)", 3000
+NOTE_REFUSED = re.compile(  # the load's own plug-in meets a full or dead disk
+    re.escape(TRACEBACK) + rb":\n(?:  .*\n)*  .*/noting_worker.py.*\n(?:    .*\n)*OSError: \[Errno (?:5|28)\]"
+)
 
 
 class Load:
@@ -165,6 +169,11 @@ def say(text: str) -> None:
     print(f"{time.time():.0f}: {text}", flush=True)
 
 
+def first_traceback(log: bytes, has_bad_disks: bool) -> str:
+    text = NOTE_REFUSED.sub(b"", log) if has_bad_disks else log
+    return text[at : at + SHOWN_BYTES].decode(errors="replace") if (at := text.find(TRACEBACK)) >= 0 else ""
+
+
 def aftermath_of(machines: Machines) -> Aftermath:
     is_ready, disks = keepers_are_ready(machines, 5 * READY_TRIES), machines.folder / "machines"
     folders = [path for k in range(machines.count) for path in machines.disk(k).glob("*/[0-9]*-*")]
@@ -179,8 +188,7 @@ def aftermath_of(machines: Machines) -> Aftermath:
         )
     for parent, _, names in os.walk(machines.folder):
         for log in (Path(parent, name) for name in names if name.endswith(".log") and not name[0].isdigit()):
-            if log.exists() and (at := (text := log.read_bytes()).find(TRACEBACK)) >= 0:
-                shown = text[at : at + SHOWN_BYTES].decode(errors="replace")
+            if log.exists() and (shown := first_traceback(log.read_bytes(), bool(machines.images))):
                 tracebacks[str(log.relative_to(machines.folder))] = shown
     return Aftermath(
         time.time(),
