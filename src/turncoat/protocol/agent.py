@@ -19,6 +19,7 @@ from turncoat.protocol.messages import (
     Attempt,
     Begin,
     Committed,
+    CutShort,
     Fail,
     Finish,
     Found,
@@ -209,6 +210,8 @@ class Agent:
                 self.relay.on_entries(message)
             case Recompute():
                 self.relay.on_recompute(message)
+            case CutShort(ticket):
+                self.relay.on_cut_short(ticket)
             case Propose():
                 host.on_propose(message)
                 if (host_seal := host.host_seal_of(message.ticket)) and host_seal.failure:  # after its report

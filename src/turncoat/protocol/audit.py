@@ -220,10 +220,6 @@ class Case:
         else:
             self._agreed.setdefault(target, []).append(signed)
 
-    def give_up_on_peers(self) -> None:
-        for auditor in list(self._peers):
-            self.on_peer(auditor, None)
-
     def on_recomputed(self, recheck: Recheck, digest: bytes, finite: bool) -> None:
         if recheck not in self._asked:
             return

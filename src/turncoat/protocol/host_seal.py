@@ -95,6 +95,7 @@ class HostSeal:
         self._built: Built | None = None
         self._note: bytes | None = None
         self.failure: Status | None = None  # of a plug-in. The seal is then not reported, if it is not yet
+        self._is_cut_short = False  # by such a failure on any host. Only its peers then count
         self._winding_up = ""  # what alone the report still waits for
 
         self._storing = storing
@@ -225,6 +226,10 @@ class HostSeal:
             self.failure = status
             self._tell(SealFailed(self.ticket, status))
 
+    def on_cut_short(self) -> None:
+        self._is_cut_short = True
+        self._set_deadline()
+
     def on_propose(self, propose: Propose) -> Version:
         assert self.candidate and self._built, "the leader proposes only after this host's report"
         assert propose.basis == self.candidate.chain_state.basis
@@ -276,8 +281,9 @@ class HostSeal:
 
     def _set_deadline(self) -> None:
         """Owners repeat what took this host `took_s`, which the last inputs have also waited behind."""
-        if self._built and self.candidate and self._is_checked and self._spec.exchange.late == "drop":
-            wait_s = max(self.seal.patience_s, Timing.deadline_factor * self._built.took_s)
+        if (self.candidate or self._is_cut_short) and self._is_checked and self._spec.exchange.late == "drop":
+            took_s = self._built.took_s if self._built else 0.0
+            wait_s = max(self.seal.patience_s, Timing.deadline_factor * took_s)
             self._deadline = self._ports.now() + wait_s
 
     def _ask_stand_ins(self) -> None:
@@ -333,7 +339,7 @@ class HostSeal:
 
     @property
     def _unheard(self) -> set[int]:
-        return self._peers | {worker for worker, _ in self._owners}
+        return self._peers | {worker for worker, _ in self._owners if not self._is_cut_short}
 
     def _is_at_work(self) -> bool:
         return self._ports.is_at_work_on_seal(self._unheard)

@@ -35,6 +35,7 @@ from turncoat.protocol.messages import (
     Begin,
     Combining,
     Committed,
+    CutShort,
     Fail,
     Found,
     Heard,
@@ -274,7 +275,7 @@ class Leader:
             case SealFailed():
                 for each in (leader_seal, *self._early):
                     if each and each.ticket == message.ticket and each.stage < Stage.HASHING:
-                        each.failure = each.failure or message.status
+                        self._on_seal_failed(each, message.status)
             case Found() if message.step == self._head + 1 and self._spec.exchange.late == "drop":
                 self._found.append(message)
             case Arrived() if message.attempt == attempt and message.step > self._head:
@@ -296,6 +297,11 @@ class Leader:
                 self._membership.preparations.on_prepared(machine, message)
             case Stored():
                 self._on_stored(machine, message)
+
+    def _on_seal_failed(self, leader_seal: LeaderSeal, status: Status) -> None:
+        if not leader_seal.failure:
+            leader_seal.failure = status
+            self._tell_members(CutShort(leader_seal.ticket))
 
     def _on_stored(self, machine: int, stored: Stored) -> None:
         for proposal in self._proposals:
@@ -415,8 +421,6 @@ class Leader:
             self._gather(case, input_deadline)
         elif self._leader_seal is None and self._may_close_ahead(case, input_deadline):
             self._leader_seal = self._close(case, input_deadline)
-        if self._leader_seal and self._leader_seal.failure and self._spec.exchange.late == "drop":
-            case.give_up_on_peers()  # whose deadline follows from a candidate
         self._audit(case)
         self._judge(case, input_deadline)
         self._look_ahead()

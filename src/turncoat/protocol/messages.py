@@ -195,6 +195,12 @@ class Recompute(Tagged, frozen=True):
     rechecks: list[Recheck]
 
 
+class CutShort(Tagged, frozen=True):
+    """A plug-in has failed on this seal, so a host may never get the candidate that starts its deadline."""
+
+    ticket: Ticket
+
+
 class Propose(Tagged, frozen=True):
     """The record is large, so it and the lab's file go only to hosts that serve keepers."""
 
@@ -338,6 +344,8 @@ class Fail(Tagged, frozen=True):
     status: Status
 
 
-ToHost = Prepare | Begin | Preview | Seal | Relayed | Recompute | Propose | Serve | Finish | Committed
+ToHost = (
+    Prepare | Begin | Preview | Seal | Relayed | Recompute | CutShort | Propose | Serve | Finish | Committed
+)
 ToLeader = Prepared | Arrived | AtWork | Combining | Heard | Recomputed | Report | Stored | SealFailed | Fail
 Message = Ping | Probe | Vitals | Trial | Found | ToHost | ToLeader

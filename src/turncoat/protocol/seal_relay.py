@@ -3,7 +3,7 @@
 The leader sends each host the seal without its entries, so it keeps its place among the other messages. The
 entries go down a tree of hosts. After a preview most have gone ahead, and the seal names only the rest.
 
-A host holds the seal back until it has both, and with it the requests for referees that follow. A lost link
+A host holds the seal back until it has both, and with it what the leader says of it meanwhile. A lost link
 or host ends the attempt, as it does for any other message.
 """
 
@@ -84,6 +84,7 @@ class SealRelay:
         self._entries: tuple[Ticket, EntryTable] | None = None  # the latest
         self._seal: Seal | None = None  # that awaits its entries
         self._recomputes: list[Recompute] = []  # that have come since
+        self._cut_short: Ticket | None = None  # the last seal that failed while it was held back
 
     def on_seal(self, seal: Seal) -> None:
         if self._seal is None or seal.ticket > self._seal.ticket:
@@ -106,6 +107,12 @@ class SealRelay:
         else:
             self._host.on_recompute(recompute)
 
+    def on_cut_short(self, ticket: Ticket) -> None:
+        if self._seal and self._seal.ticket == ticket:
+            self._cut_short = ticket
+        elif host_seal := self._host.host_seal_of(ticket):
+            host_seal.on_cut_short()
+
     def _deliver(self) -> None:
         seal = self._seal
         if seal and self._entries and self._entries[0] == (seal.preview or seal.ticket):
@@ -118,3 +125,5 @@ class SealRelay:
             self._host.on_seal(seal)
             for recompute in self._recomputes:
                 self._host.on_recompute(recompute)
+            if self._cut_short == seal.ticket:
+                self.on_cut_short(seal.ticket)
