@@ -10,8 +10,19 @@ Two liars could so end a sound run, and `run` differed from `simulate`, which as
 | Keep each error with what it happened on | Chosen. A calm step does no more work |
 
 **On a seal** (a defense, an optimizer, the root set, the lab's measures, an owner's script), the host sends `SealFailed` in place of its report. The leader lets the audits end, and seals again if they found a false input. Otherwise the run fails.
-The failure starts no further audits, so a run's convictions do not depend on it. `simulate` uses the same leader. Under `late = "drop"` referees take over the peers' audits at once, since the peers' deadline follows from a candidate.
+The failure starts no further audits, so a run's convictions do not depend on it. `simulate` uses the same leader.
 A seal can thus be abandoned in the middle of an exchange, as a guess always could.
+Under `late = "drop"` a host's deadline for its peers follows from its candidate, which may now never come, on any host. So the leader tells all of them `CutShort`, and the deadline runs from then.
+
+**Slices convict only on a seal that the audits let stand.** A seal on which the defense raises has no slices, and no true result to hold an owner to. So whatever follows from a discarded seal's slices depends on the error.
+
+| Option | Why or why not |
+| --- | --- |
+| After a failed seal, let the next one's false slices cause a third | The extra seal has its own draw, which can convict others |
+| Convict on the discarded seal, but keep the input | An owner who lies only about huge slices is still convicted only where nothing raised |
+| Ignore a discarded seal's slices | Chosen. Its owners are asked again on the next seal, and a false owner's input stays in that step, as in any other |
+
+A conviction, once reached, still survives every new seal. Stored runs keep the earlier rule, as the flaw `discarded_slices`. It has no note, since it moves one input in a step that the audits' random key already decides.
 
 **On a candidate** (the model, the loss, an attack's `write_input`), an error is kept with its request's basis. It counts once that basis is recorded, unless that step expels the worker.
 

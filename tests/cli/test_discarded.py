@@ -1,9 +1,11 @@
 """What a plug-in does on a seal or a model that the audits discard decides no run."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.lab.small_runs import small_spec, verdict
 from turncoat.launch import local
+from turncoat.results.files import read_metrics
 from turncoat.simulate.command import simulate
 
 STEPS, STRIKE = 5, 3
@@ -62,6 +64,32 @@ def assert_unharmed(folder, plugin, mischief, machines=0):
 def test_a_simulation_goes_on_after_an_error_on_a_seal_with_false_inputs(tmp_path, plugin):
     assert_unharmed(tmp_path, plugin, "raises")
     assert verdict(tmp_path / "mine" / "out", [STRIKE])[0]
+
+
+def stories(folder):
+    return [replace(step, time=0, step_s=0) for step in read_metrics(folder / "out")]
+
+
+@pytest.mark.parametrize("plugin", ["defense", "optimizer"])
+def test_owners_fare_alike_whether_or_not_the_discarded_seal_had_slices(tmp_path, plugin):
+    """One always lies, and one only about the huge slices of that seal."""
+    owners = [
+        {"name": "bad_owner", "ids": [2], "from_step": STRIKE},
+        {"file": "owner.py", "ids": [3]},
+    ]
+    for way in (ways := ("bears it", "raises")):
+        (tmp_path / way).mkdir()
+        (tmp_path / way / "owner.py").write_text(
+            TOP + "class attack(Attack):\n    def own(self, turn, result):\n"
+            "        return -result if abs(result).max() > 100 else result"
+        )
+    attack = [{"name": "sign_flip", "factor": 1e7, "ids": [0, 1], "from_step": STRIKE}, *owners]
+    sound, summary = (ended(tmp_path / way, plugin, way, attack=attack) for way in ways)
+    assert (summary.state, summary.model_hash) == ("finished", sound.model_hash)
+    assert stories(tmp_path / "raises") == stories(tmp_path / "bears it")
+    convicted = [(each.worker, each.step, each.reason) for each in sound.convicted]
+    assert convicted == [(0, STRIKE, "false_input"), (1, STRIKE, "false_input"), (2, STRIKE, "false_slice")]
+    assert verdict(tmp_path / "bears it" / "out", [STRIKE])[0]
 
 
 def test_the_same_error_fails_a_run_whose_seal_stands(tmp_path):

@@ -3,6 +3,7 @@
 import shutil
 
 import numpy as np
+from msgspec.structs import replace
 
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.files.items import StepFiles
@@ -41,9 +42,10 @@ def small_spec(base, **tables):
     return spec_from_dict(defaults | tables | {"audit": audit}, base)
 
 
-def simulated(base, name="run", cores=CORES, **tables):
+def simulated(base, name="run", cores=CORES, flaws=(), **tables):
     """The run's folder and its summary."""
-    return base / name, simulate(small_spec(base, **tables), base, base / name, cores=cores)
+    spec = replace(small_spec(base, **tables), flaws=list(flaws))
+    return base / name, simulate(spec, base, base / name, cores=cores)
 
 
 def verdict(run, steps=None):
