@@ -84,7 +84,8 @@ def test_owners_fare_alike_whether_or_not_the_discarded_seal_had_slices(tmp_path
             "        return -result if abs(result).max() > 100 else result"
         )
     attack = [{"name": "sign_flip", "factor": 1e7, "ids": [0, 1], "from_step": STRIKE}, *owners]
-    sound, summary = (ended(tmp_path / way, plugin, way, attack=attack) for way in ways)
+    tables = {"attack": attack, "exchange": {"late": "drop"}}  # "wait" takes the second for an error
+    sound, summary = (ended(tmp_path / way, plugin, way, **tables) for way in ways)
     assert (summary.state, summary.model_hash) == ("finished", sound.model_hash)
     assert stories(tmp_path / "raises") == stories(tmp_path / "bears it")
     convicted = [(each.worker, each.step, each.reason) for each in sound.convicted]

@@ -25,10 +25,10 @@ def scenario_of(habits, **audit):
 
 
 def fail_on_liars(monkeypatch):
-    """One host fails at once on a seal that has them, and the others wait for it in the exchange."""
+    """One host fails at once on a seal that has the first of them, and the others wait for it in the exchange."""
 
     def combine(self, begin, version, seal):
-        if seal.step < STRIKE or not seal.entries.among(LIARS):
+        if seal.step < STRIKE or not seal.entries.among(LIARS[:1]):
             real(self, begin, version, seal)
         elif self.machine == FAILING:
             self.process.later(0, self._on_host_seal, seal.ticket, fail)
