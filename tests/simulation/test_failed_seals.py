@@ -25,7 +25,7 @@ def scenario_of(habits, **audit):
 
 
 def fail_on_liars(monkeypatch):
-    """One host fails at once on a seal that has the first of them, and the others wait for it in the exchange."""
+    """One host fails at once on a seal with the first liar. The others wait for it in the exchange."""
 
     def combine(self, begin, version, seal):
         if seal.step < STRIKE or not seal.entries.among(LIARS[:1]):
