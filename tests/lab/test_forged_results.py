@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.lab.small_runs import simulated, verdict
 from turncoat import Run
 from turncoat.protocol.manifest import FormatError
+from turncoat.report.exports import export
 from turncoat.report.page import write_report
 from turncoat.report.table_check import check_tables_of_run
 from turncoat.results.files import Evaluation, read_metrics
@@ -158,3 +159,23 @@ def test_a_runs_own_page_is_checked_unless_the_run_has_gone_on(tmp_path, capsys)
     assert not Run(run).verify() and 'says "Test accuracy 99.9%"' in capsys.readouterr().out
     simulated(tmp_path, steps=3)
     assert not check_tables_of_run(run, print) and "before the run went on" in capsys.readouterr().out
+
+
+def test_a_comparison_in_a_runs_folder_is_passed_over(tmp_path):
+    runs, said = [simulated(tmp_path, f"run{seed}", steps=2, seed=seed)[0] for seed in (1, 2)], []
+    write_report(runs, runs[0] / "report.html")
+    export(runs, runs[0] / "export")
+    assert not check_tables_of_run(runs[0], said.append)
+    assert ["compares 2 runs" in line for line in said] == [True, True]
+
+
+def test_a_runs_export_is_checked_by_its_own_age(tmp_path):
+    run, _ = simulated(tmp_path, steps=2)
+    write_report([run], run / "report.html")
+    export([run], run / "earlier")
+    _, summary = simulated(tmp_path, steps=3)
+    export([run], run / "export")
+    assert not check_tables_of_run(run, print)
+    table = run / "export/runs.csv"
+    table.write_text(table.read_text().replace(f",{summary.accuracy},", ",0.99,"))
+    assert ["export/runs.csv does not follow" in it for it in check_tables_of_run(run, print)] == [True]

@@ -47,9 +47,10 @@ def sweep(
         )
 
     from turncoat.simulate.batch import Ending, SweepNeeds, check_sweep, simulate_all
-    from turncoat.simulate.sweep_folder import Shard, folder_of
+    from turncoat.simulate.sweep_folder import Shard, as_begun, folder_of
 
     shard = None if part is None else Shard(*_parse_shard(part))
+    every_cell = as_begun(every_cell, out)
     if not (cells := shard.of(every_cell) if shard else every_cell):
         print(f"The sweep has {len(every_cell)} cells, and none is this shard's.", file=sys.stderr)
         return

@@ -121,7 +121,7 @@ def settings_of(spec: Spec) -> Settings:
 
 
 def shared_settings(runs: Sequence[StoredRun]) -> Settings:
-    flat = [settings_of(run.spec) for run in runs]
+    flat = [settings_of(run.spec) | {"name": run.name} for run in runs]
     varying = _varying(flat)
     return {key: value for key, value in flat[0].items() if key not in varying}
 

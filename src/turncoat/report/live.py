@@ -48,5 +48,5 @@ class LiveRun:
         ]
         charts = {name: chart.title for chart in charts_for(run.manifest.columns) for name in chart.lines}
         state = run.state if end >= len(times) else UNFINISHED
-        settings = settings_of(run.spec)
-        return Stretch(run.spec.name, times[0] if times else None, settings, charts, points, state)
+        settings = settings_of(run.spec) | {"name": run.name}
+        return Stretch(run.name, times[0] if times else None, settings, charts, points, state)

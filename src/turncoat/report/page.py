@@ -126,8 +126,8 @@ def render(contents: Contents, is_drawn: bool = True) -> str:
 def _title(runs: list[StoredRun]) -> str:
     """A sweep names its cells "name: which cell"."""
     if len(runs) == 1:
-        return runs[0].spec.name
-    names = {run.spec.name.partition(": ")[0] for run in runs}
+        return runs[0].name
+    names = {run.name.partition(": ")[0] for run in runs}
     return names.pop() if len(names) == 1 else f"{len(runs)} runs compared"
 
 

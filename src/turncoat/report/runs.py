@@ -40,6 +40,7 @@ from turncoat.results.files import (
 from turncoat.results.summary import failed_to_repeat, meant_to_strike, never_struck
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.schema import AttackSpec, Column
+from turncoat.spec.sweep import unkeyed_name
 
 MAX_DEPTH = 3  # of folders searched below the one given
 PANEL_POINTS = 75
@@ -66,6 +67,10 @@ class StoredRun:
     @property
     def spec(self) -> Spec:
         return self.manifest.spec
+
+    @property
+    def name(self) -> str:
+        return unkeyed_name(self.spec) if self.reported_by is Release.THIS else self.spec.name
 
     @property
     def state(self) -> str:

@@ -9,6 +9,7 @@ import io
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property
 from itertools import zip_longest
@@ -28,9 +29,10 @@ from turncoat.report.runs import WITH_RESULT, StoredRun, find_runs, is_run, read
 from turncoat.results.files import BUNDLE, REPORT_FILE
 
 EXPORT_FOLDER = "export"
+RUNS_TABLE = "runs.csv"
 TABLE_NAME = re.compile(r"(runs|table|worst|(run\d+-)?steps)\.csv|grid\d*-.+(\.tex|-map\.svg)")
 HEADS = {
-    "runs.csv": b"name,attack,defense,",
+    RUNS_TABLE: b"name,attack,defense,",
     "table.csv": b"variant,attack,",
     "worst.csv": b"variant,defense,",
 }
@@ -77,20 +79,37 @@ def check_tables(
 
 
 def check_tables_of_run(folder: Path, report: Callable[[str], None]) -> list[str]:
-    """A page that says itself that the run had not come as far claims nothing about its result."""
-    run, page, places = read_run(folder), folder / REPORT_FILE, exports_in(folder)
-    if page.is_file():
-        state = STATE_LINE.search(page.read_text("utf-8", "replace"))
-        if state and _has_gone_on(run, state[1], int((state[2] or "0").replace(",", ""))):
-            report(f"{REPORT_FILE} is from before the run went on, so no table is checked")
-            return []
-        places.insert(0, page)
+    run, places = read_run(folder), []
+    for place in [*filter(Path.is_file, [folder / REPORT_FILE]), *exports_in(folder)]:
+        if why := _why_not_of(run, place):
+            report(f"{place.relative_to(folder)} {why}, so its tables are not checked")
+        else:
+            places.append(place)
     advice = "If the run has gone on since, write it again with `report`"
     try:
         return list(_check(folder, places, {"the run": [run]}, report, advice))
     except CannotReproduce as error:  # which says nothing against the run
         report(str(error))
         return []
+
+
+def _why_not_of(run: StoredRun, place: Path) -> str:
+    """If a page or an export says itself that it is of more than this run, or of less."""
+    page = place.read_text("utf-8", "replace") if place.is_file() else ""
+    rows: list[dict[str, str]] = []
+    with suppress(OSError, csv.Error):
+        table = saved_files(page).get(RUNS_TABLE, b"") if page else (place / RUNS_TABLE).read_bytes()
+        rows = [*csv.DictReader(io.StringIO(table.decode("utf-8-sig", "replace"), newline=""), restval="")]
+    if line := STATE_LINE.search(page):
+        state, steps = line[1], (line[2] or "").replace(",", "")
+    elif len(rows) > 1:
+        return f"compares {len(rows):,} runs, which this folder does not hold"
+    elif rows and not page:
+        state, steps = rows[0].get("state", ""), rows[0].get("steps", "")
+    else:
+        return ""
+    is_earlier = state and re.fullmatch(r"\d{0,18}", steps) and _has_gone_on(run, state, int(steps or 0))
+    return "is from before the run went on" if is_earlier else ""
 
 
 def _has_gone_on(run: StoredRun, state: str, steps: int) -> bool:

@@ -35,7 +35,7 @@ def step_rows(metrics: Iterable[Metrics], columns: Sequence[Column]) -> Iterator
 def run_rows(runs: Sequence[StoredRun], places: Sequence[Place]) -> Iterator[Row]:
     metrics = metric_measures(runs)
     for run, place in zip(runs, places, strict=True):
-        row = {"name": run.spec.name, "attack": place.attack, "defense": place.defense, "seed": run.spec.seed}
+        row = {"name": run.name, "attack": place.attack, "defense": place.defense, "seed": run.spec.seed}
         row["state"] = run.state
         row |= {name: getattr(run.summary, name, None) for name in SUMMARY_COLUMNS}
         if run.summary:

@@ -35,7 +35,14 @@ from turncoat.process.clean_process import CleanProcess, Crashed, despite_kills
 from turncoat.protocol.manifest import FormatError, flaws_in, read_manifest
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary, read_summary
 from turncoat.simulate.command import final_summary, simulate
-from turncoat.simulate.sweep_folder import Shard, SweepFolder, folder_of, refuse_if_in_use, share_files
+from turncoat.simulate.sweep_folder import (
+    Shard,
+    SweepFolder,
+    as_begun,
+    folder_of,
+    refuse_if_in_use,
+    share_files,
+)
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.sweep import Cell
 from turncoat.spec.task import task_of
@@ -92,6 +99,7 @@ def simulate_all(
 
     `tables` are those of the spec that expands to the cells.
     """
+    cells = as_begun(cells, out)
     planned = [plan(cell.spec, base, str(folder_of(cell, Path())), "waiting") for cell in cells]
     cells = shard.of(cells) if shard else cells
     checked(needs := check_sweep(cells, base, out, cores, shard))
@@ -137,7 +145,7 @@ def check_sweep(
     _check_out(out)
     if not shard:
         refuse_if_in_use(out)
-    check = partial(_check_cells, cells, base, out, cores)
+    check = partial(_check_cells, as_begun(cells, out), base, out, cores)
     return check() if any(plugin_files(cell.spec) for cell in cells) else despite_kills(check)
 
 

@@ -43,6 +43,11 @@ def folder_of(cell: Cell, out: Path) -> Path:
     return out / RUNS / cell.key
 
 
+def as_begun(cells: Iterable[Cell], out: Path) -> list[Cell]:
+    """A cell keeps the name under which an earlier release began its run."""
+    return [it.former if it.former and (folder_of(it.former, out) / BUNDLE).exists() else it for it in cells]
+
+
 def refuse_if_in_use(out: Path) -> None:
     if out.exists():
         with SweepFolder(out, None).held():

@@ -9,6 +9,7 @@ import copy
 import itertools
 import json
 import math
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache
@@ -34,6 +35,7 @@ Choice = dict[str, Any]  # one value for each axis, by dotted key
 @dataclass(frozen=True)
 class Cell:
     spec: Spec  # its name says which cell it is
+    former: "Cell | None" = None  # as 0.8.0 named it, with `audit.key` in full
 
     @property
     def key(self) -> str:
@@ -110,15 +112,20 @@ def expand(tables: Mapping[str, Any], base: Path | None, sets: Iterable[str] = (
         keywords = keywords_of(spec, lambda where, function: parameters(files_of(spec)[where], function))
         return repr(orders_of(spec, keywords))
 
+    def named(spec: Spec, label: str, experiment: object) -> Cell:
+        if (cell := Cell(_named(spec, label))).key in keys:  # its name is cut before the difference
+            cell = Cell(_named(spec, label, blake3(repr(experiment).encode()).hexdigest(KEY_BYTES)))
+        keys.add(cell.key)
+        return cell
+
     for grid in grids:
         for choice in _choices(grid):
             spec = _spec_of(common, choice, base)
             if (experiment := (_fingerprint(spec), spec.exchange.encoding, order_of(spec))) in cells:
                 continue
-            if (cell := Cell(_named(spec, choice))).key in keys:  # its name is cut before the difference
-                cell = Cell(_named(spec, choice, blake3(repr(experiment).encode()).hexdigest(KEY_BYTES)))
-            cells[experiment] = cell
-            keys.add(cell.key)
+            cell, label = named(spec, label_of(choice), experiment), label_of(choice, shows_key=True)
+            is_renamed = label != label_of(choice)
+            cells[experiment] = Cell(cell.spec, named(spec, label, experiment)) if is_renamed else cell
             if len(cells) > MAX_CELLS:
                 raise SpecError("sweep", f"has more cells than the limit of {MAX_CELLS:,}.")
     seeds = list(dict.fromkeys(cell.spec.seed for cell in cells.values()))
@@ -269,16 +276,26 @@ def _assignment(key: str, value: Any) -> tuple[str, Any]:
     return key, value
 
 
-def _named(spec: Spec, choice: Choice, mark: str = "") -> Spec:
-    name = f"{spec.name}: {label_of(choice)}" if choice else spec.name
+def _named(spec: Spec, label: str, mark: str = "") -> Spec:
+    name = f"{spec.name}: {label}" if label else spec.name
     if len(name) > MAX_NAME_CHARS:
         suffix = f"… {mark or _fingerprint(spec)}"
         name = name[: MAX_NAME_CHARS - len(suffix)] + suffix
     return msgspec.structs.replace(spec, name=name)
 
 
-def label_of(choice: Choice) -> str:
-    return ", ".join(f"{key}={_text(_unkeyed(key, value))}" for key, value in choice.items())
+def label_of(choice: Choice, shows_key: bool = False) -> str:
+    shown = choice if shows_key else {key: _unkeyed(key, value) for key, value in choice.items()}
+    return ", ".join(f"{key}={_text(value)}" for key, value in shown.items())
+
+
+def unkeyed_name(spec: Spec) -> str:
+    """Also of a cell that 0.8.0 named, where the name may be cut in the middle of the key."""
+    if not (key := spec.audit.key):
+        return spec.name
+    starts = "|".join(re.escape(key[:length]) for length in range(min(len(key), MAX_NAME_CHARS), 0, -1))
+    shown = rf"(audit\.key=|audit=\([^()]*?\b(?i:key)=)(?:{re.escape(key)}(?=, |\)|$)|(?:{starts})(?=…))"
+    return re.sub(shown, lambda found: f"{found[1]}{_unkeyed('audit.key', key)}", spec.name)
 
 
 def _unkeyed(key: str, value: Any) -> Any:
