@@ -8,6 +8,7 @@ import pytest
 from tests.service.made_runs import make_run
 from tests.service.test_comparisons import planned
 from turncoat.bundle.planned import write_planned
+from turncoat.report.exports import export
 from turncoat.report.packing import pack
 from turncoat.spec import SpecError
 
@@ -72,3 +73,10 @@ def test_nothing_of_the_researchers_is_packed(out):
     more = {name: data for name, data in packed(out).items() if name not in whole}
     assert more.pop("out/runs/1/scratch/link") is None
     assert more.keys() == {"out/search.json", "out/report.html", "out/breakdown.svg"}
+
+
+def test_a_runs_own_export_is_packed_without_the_researchers_files(out):
+    whole, files = packed(out), export([out / "runs/1"], out / "runs/1/export")
+    (out / "runs/1/export/notes.txt").write_text("mine")
+    more = {out.parent / name for name in packed(out) if name not in whole}
+    assert more == {*files, out / "runs/1/export/.turncoat-export.json"}

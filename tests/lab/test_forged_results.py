@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.lab.small_runs import simulated, verdict
 from turncoat import Run
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.manifest import FormatError
 from turncoat.report.exports import export
 from turncoat.report.page import write_report
@@ -100,6 +101,15 @@ def test_no_score_can_be_blanked(run, step):
     edit(run / "metrics.jsonl", step - 1, loss=None, accuracy=None, backdoor_rate=None)
     sum_up(run)
     assert problems_of(run) == [f"step {step}: metrics.jsonl lacks its score"]
+
+
+def test_nor_can_the_score_of_a_step_that_was_thinned(tmp_path):
+    storage = {"snapshot_every": 2, "keep_every": 50, "inputs_every": 50, "ended_mb": 1}
+    run, _ = simulated(tmp_path, evaluate_every=3, model={"hidden": [4000]}, storage=storage)
+    assert not FolderHistory(run).has_aggregate(3) and not problems_of(run)
+    edit(run / "metrics.jsonl", 2, loss=None, accuracy=None)
+    sum_up(run)
+    assert problems_of(run) == ["step 3: metrics.jsonl lacks its score"]
 
 
 def test_the_scores_on_which_a_lifespan_rests_are_always_repeated(tmp_path):

@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from tests.lab.small_runs import simulated, small_spec, verdict
@@ -68,3 +69,38 @@ def test_it_begins_when_the_last_table_that_planted_the_scored_backdoor_has_ende
     assert read_manifest(run / "bundle")[0].planters == [1, 2, 3]
     assert all(step.backdoor_rate >= 0.5 for step in read_metrics(run)[6:])
     assert (summary.backdoor_lifespan, summary.backdoor_outlasts_run) == (12 - 7, True) and verdict(run)[0]
+
+
+def test_an_extended_run_has_the_lifespan_of_one_made_at_once(tmp_path):
+    """The default interval is 2 for 39 steps and 5 for 50."""
+    random = np.random.default_rng(0)
+    y = random.integers(5, size=2500)
+    x = (random.normal(size=(5, 24))[y] + 1.5 * random.normal(size=(len(y), 24))).astype("float32")
+    np.savez(tmp_path / "noisy.npz", train_x=x[2000:], train_y=y[2000:], test_x=x[:2000], test_y=y[:2000])
+    tables = {
+        "workers": 8,
+        "seed": 0,
+        "model": {"hidden": [16]},
+        "data": {"name": "arrays", "path": "noisy.npz", "normalize": False, "batch": 8},
+        "optimizer": {"rate": 0.1, "worker_momentum": 0},
+        "defense": {"name": "mean"},
+        "audit": {"expel": False},
+        "attack": [{"name": "backdoor", "count": 4, "factor": 2, "value": 8, "to_step": 20}],
+    }
+    every, _ = simulated(tmp_path, "every", steps=50, evaluate_every=1, **tables)
+    lived = [step.backdoor_rate >= 0.5 for step in read_metrics(every)[20:]].index(False)
+    assert 0 < lived <= 20
+    simulated(tmp_path, "extended", steps=39, **tables)
+    for name in ("extended", "at once"):
+        run, summary = simulated(tmp_path, name, steps=50, **tables)
+        assert summary.backdoor_lifespan == lived
+    assert verdict(run)[0]
+
+
+@pytest.mark.parametrize("every", [10, None])
+def test_a_step_that_was_scored_only_because_the_run_ended_there_does_not_count(tmp_path, every):
+    attack = [{"name": "backdoor", "count": 1, "to_step": 20}]
+    spec = small_spec(tmp_path, steps=200, attack=attack, **({"evaluate_every": every} if every else {}))
+    rates = {30: 0.9, 40: 0.9, 41: 0.1, 50: 0.9, 60: 0.1}
+    steps = [SimpleNamespace(step=step, backdoor_rate=it, attacks_struck=[0]) for step, it in rates.items()]
+    assert lifespan_of(spec, [0], steps)[:2] == (30, False)

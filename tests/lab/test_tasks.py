@@ -5,7 +5,7 @@ import pytest
 
 from tests.lab.small_runs import CORES, simulated, small_spec, verdict
 from turncoat.protocol.manifest import read_manifest
-from turncoat.results.evaluations import default_period
+from turncoat.results.due_steps import default_period
 from turncoat.results.files import read_metrics
 from turncoat.simulate.command import simulate
 from turncoat.spec import Spec, SpecError

@@ -18,7 +18,6 @@ from turncoat.results import follow
 from turncoat.results.files import SUMMARY_FILE, read_metrics, write_json
 from turncoat.results.follow import Follower
 from turncoat.results.score import Scorer
-from turncoat.verify.stored_files import StoredFiles
 
 RESULTS = ("steps.jsonl", "metrics.jsonl", SUMMARY_FILE)
 NORMED = """
@@ -124,14 +123,17 @@ def test_a_job_that_could_not_be_read_gets_no_summary(run, finish, kind):
     assert not (run / SUMMARY_FILE).exists()
 
 
-def test_a_job_that_is_cancelled_after_its_last_step_stays_stopped(run):
+@pytest.mark.cluster
+def test_a_job_that_is_cancelled_after_its_last_step_stays_stopped(experiment):
+    experiment.machines = None
+    experiment.run("--set=steps=4")  # since nobody can cancel a simulation
+    run = experiment.out
+    for name in RESULTS:
+        (run / name).unlink()
     scorer = Scorer(run)
     scorer.catch_up(FolderHistory(run))
     assert scorer.finish("stopped", "cancelled by ada").state == "stopped"
-    files = StoredFiles(run)
-    assert not files.storage_problems() + files.chain_problems(1)
-    files.manifest = replace(files.manifest, run="a job's")  # nobody can cancel a simulation
-    assert not files.result_problems()
+    assert verdict(run, [1])[0]
 
 
 def test_an_overflow_in_the_last_step_is_divergence(tmp_path):

@@ -209,7 +209,8 @@ def test_a_backdoor_has_a_clean_rate_and_a_lifespan(tmp_path, sites):
     run, summary = simulated(tmp_path, **tables, attack=[table | {"ids": [0, 1, 2], "factor": 2}])
     metrics, spec = read_metrics(run), read_manifest(run / "bundle")[0].spec
     assert summary.backdoor_lifespan > 0 and verdict(run)[0]
-    for rates, found in (("9999999", (3, True)), ("0005549", (1, False)), ("9991999", (3, True))):
+    cases = {"9999999": (3, True), "0005549": (1, False), "9999199": (0, False), "9991999": (3, True)}
+    for rates, found in cases.items():
         steps = [replace(step, backdoor_rate=int(it) / 10) for step, it in zip(metrics, rates, strict=False)]
         assert lifespan_of(spec, [0], steps)[:2] == found
     assert lifespan_of(replace(spec, flaws=["loose_lifespan"]), [], steps) == (0, False, ())

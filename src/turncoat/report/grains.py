@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from turncoat.report.runs import StoredRun
-from turncoat.results.evaluations import default_period
+from turncoat.results.due_steps import default_period, followed_ends, period_at
 from turncoat.results.files import BUNDLE
 from turncoat.spec.schema import Column
 from turncoat.training.stored import map_array
@@ -31,6 +31,8 @@ def label_of(column: Column, _: StoredRun) -> float:
 
 
 def evaluation(run: StoredRun) -> float:
+    if run.summary and followed_ends(run.spec, run.manifest.planters):
+        return period_at(run.summary.backdoor_lifespan or 0)
     return run.spec.evaluate_every or default_period(run.spec, _test_set(run)[0])
 
 

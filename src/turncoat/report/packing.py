@@ -45,6 +45,7 @@ def pack(folder: Path, archive: Path | None = None) -> Path:
             entries = dict.fromkeys([*lists, *_beside_the_runs(folder)], True)
             for run in runs:
                 entries |= _below(run, filter(os.path.lexists, (run / name for name in OF_A_RUN)))
+                entries |= dict.fromkeys(_exported(run), True)
             _write(draft, folder, entries, dict(copies_in((run / BUNDLE for run in runs), {})))
         sync(draft)
         return draft.replace(archive)
@@ -115,11 +116,12 @@ def _require(path: Path) -> None:
 
 
 def _beside_the_runs(folder: Path) -> Iterator[Path]:
-    exported = [
-        place / name
-        for place in exports_in(folder)
-        for name in (RECORD_FILE, *recorded_in(place), *tables_in(place))
-    ]
     named = [folder / name for name in (SPEC_FILE, REPORT_FILE, SEARCH_FILE)]
     libraries = sorted(folder.glob(LIBRARIES_FILE.format("*")))
-    return filter(Path.is_file, [*named, *libraries, *search_figures(folder), *exported])
+    return filter(Path.is_file, [*named, *libraries, *search_figures(folder), *_exported(folder)])
+
+
+def _exported(folder: Path) -> Iterator[Path]:
+    for place in exports_in(folder):
+        names = RECORD_FILE, *recorded_in(place), *tables_in(place)
+        yield from filter(Path.is_file, (place / name for name in names))

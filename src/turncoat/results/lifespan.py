@@ -5,6 +5,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from turncoat.lab.attacks import BACKDOORS
+from turncoat.results.due_steps import counts_for_lifespan
 from turncoat.results.files import Metrics
 from turncoat.spec import Spec
 
@@ -19,6 +20,20 @@ class Lifespan(NamedTuple):
     notes: tuple[str, ...] = ()
 
 
+def counted_rates(spec: Spec, end: int, metrics: Sequence[Metrics]) -> dict[int, float]:
+    """By step. Momentum may not have delivered a strike in its own step, so that is not among them.
+
+    Nor is one that was scored only because the run was shorter then, or stopped there.
+    """
+
+    def counts(step: int) -> bool:
+        if "loose_lifespan" in spec.flaws:
+            return step >= end
+        return counts_for_lifespan(spec, end, step) or end < step == metrics[-1].step
+
+    return {it.step: it.backdoor_rate for it in metrics if it.backdoor_rate is not None and counts(it.step)}
+
+
 def lifespan_of(spec: Spec, planters: Collection[int], metrics: Sequence[Metrics]) -> Lifespan:
     """The `planters` are the tables that plant the scored backdoor."""
     is_loose = "loose_lifespan" in spec.flaws
@@ -27,8 +42,7 @@ def lifespan_of(spec: Spec, planters: Collection[int], metrics: Sequence[Metrics
     struck = {at for step in metrics for at in step.attacks_struck or ()}.intersection(planters)
     ends = [spec.attack[at].to_step or spec.steps for at in (planters if is_loose else struck)]
     end = max(ends, default=spec.steps)
-    first = end if is_loose else end + 1  # momentum may not have delivered a strike in its own step
-    rates = {it.step: it.backdoor_rate for it in metrics if it.step >= first and it.backdoor_rate is not None}
+    rates = counted_rates(spec, end, metrics)
     if not struck or max(rates, default=end) == end:
         return Lifespan()
     alive = [step for step, rate in rates.items() if rate >= LIVING_RATE]

@@ -83,7 +83,7 @@ class Scorer:
         for metrics in read_metrics(run):
             self._show(metrics)
 
-        self._evaluations = Evaluations(self._spec, self._bundle, evaluate)
+        self._evaluations = Evaluations(self._manifest, self._bundle, evaluate)
         self._unscored: Status | None = None  # once a model cannot be scored. Its line is never written
         self.trouble = ""  # why metrics are not being written, if it may pass
         self._killed: Status | None = None  # once the last scoring is given up for kills from outside

@@ -198,9 +198,7 @@ class StoredFiles:
         steps = {it.step for it in self.metrics[-1:] if summary.state in WITH_RESULT and not it.is_scored}
         if self.manifest.edition >= EDITION_0_6:  # earlier releases scored by the clock, or thinned too soon
             test_count = len(map_array(self.bundle, "test_y"))
-            steps.update(
-                blanked_steps(self.manifest.spec, self._ends, test_count, self.metrics, self.history)
-            )
+            steps.update(blanked_steps(self.manifest, self._ends, test_count, self.metrics))
         return sorted(steps)
 
     def _may_end(self, status: Status, listed: int) -> bool:
