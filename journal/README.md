@@ -9,7 +9,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | **Start here** | |
 | [before-the-design](before-the-design.md) | Which measurements does the design rest on? |
 | [papers](papers.md) | Where does Turncoat differ from its sources, and which of them were read? |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | How much slower is 0.5.0 than 0.4.0? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes of 0.5.0 and 0.9.0 cost in speed? |
 | [weakened-promises](weakened-promises.md) | Which of 0.6.0's weaker promises are limits, and which were bugs? |
 | [wrong-answers-that-remain](wrong-answers-that-remain.md) | Which wrong answers remain, and why? |
 | **The step** | |

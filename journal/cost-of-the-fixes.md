@@ -53,3 +53,14 @@ The cores waited 216 s for their host in the first turn of 0.6.0, and 22 s in th
 | Frames between machines | A checksum from before packing. `AtWork` and `Arrived` have one more field, and a leader's pings tell how long it stood still. All nodes must upgrade together |
 | Submissions | They carry the author's trials and variables, so clients and nodes of the two releases refuse each other |
 | Hosts and scorers | Exit codes 94 and 95 are new |
+
+## 0.9.0
+
+`bench/steps.py default --steps 200` on 32 virtual AMD cores, in turns, each with its own seed. Every run admitted all honest inputs and verified.
+
+| Steps a second, and in brackets the seconds that the cores waited for their host | 0.8.0 | d05ee7f9 |
+| --- | --- | --- |
+| A quiet computer | 6.38 (42), 7.02 (15), 7.33 (1), 7.33 (2) | 6.99 (9), 7.07 (5), 7.33 (6), 7.45 (2) |
+| A disturbed one, before that | 6.44 (87), 4.81 (307), 4.75 (298) | 3.85 (733), 3.79 (617), 5.37 (146) |
+
+So the fixes cost the main job nothing that shows. Its memory is 10.1 GiB on both sides.

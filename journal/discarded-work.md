@@ -14,15 +14,15 @@ The failure starts no further audits, so a run's convictions do not depend on it
 A seal can thus be abandoned in the middle of an exchange, as a guess always could.
 Under `late = "drop"` a host's deadline for its peers follows from its candidate, which may now never come, on any host. So the leader tells all of them `CutShort`, and the deadline runs from then.
 
-**Slices convict only on a seal that the audits let stand.** A seal on which the defense raises has no slices, and no true result to hold an owner to. So whatever follows from a discarded seal's slices depends on the error.
+**A false owner's input still depends on such an error.** A seal on which the defense raises has no slices, and no true result to hold an owner to. So whatever follows from a discarded seal's slices depends on the error.
 
 | Option | Why or why not |
 | --- | --- |
 | After a failed seal, let the next one's false slices cause a third | The extra seal has its own draw, which can convict others |
 | Convict on the discarded seal, but keep the input | An owner who lies only about huge slices is still convicted only where nothing raised |
-| Ignore a discarded seal's slices | Chosen. Its owners are asked again on the next seal, and a false owner's input stays in that step, as in any other |
+| Ignore a discarded seal's slices | Built in ad305c4d, and taken out again. It makes both runs equal. But an owner who lies only on a discarded seal goes free, and every run with a false owner beside liars gets other bits |
 
-A conviction, once reached, still survives every new seal. Stored runs keep the earlier rule, as the flaw `discarded_slices`. It has no note, since it moves one input in a step that the audits' random key already decides.
+The bug moves one true input in one step, and the owner is convicted either way. That is less than the weaker check would cost.
 
 **On a candidate** (the model, the loss, an attack's `write_input`), an error is kept with its request's basis. It counts once that basis is recorded, unless that step expels the worker.
 

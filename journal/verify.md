@@ -79,6 +79,9 @@ momentum was reset in that step. Honest workers have the first slots, so memory 
 The kernels go slice by slice, which takes a few pages from each input in turn. Distances and integer sums are therefore made by groups of workers, with the same bits, so that the file is read in order.
 Order statistics and distances between pairs need all inputs of a slice, and leave the paging to the kernel.
 
+One run on 8 cores, on d05ee7f9: 12 steps of the main job with 11.8M parameters verified in 37 s with enough memory, and in 171 s while another process took all but about 5 GiB.
+That process may not have reached its size by the start. 60M parameters have not been tried, nor thousands of workers with a real lack of memory.
+
 The time that is left is told from the pace so far, by the inputs that the plan still holds. Timing a gradient beforehand would miss the defense and the disk.
 
 ## What the main job's seconds go to

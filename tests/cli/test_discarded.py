@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.lab.small_runs import small_spec, verdict
+from tests.test_known_issues import holds, known
 from turncoat.launch import local
 from turncoat.results.files import read_metrics
 from turncoat.simulate.command import simulate
@@ -71,26 +72,18 @@ def stories(folder):
 
 
 @pytest.mark.parametrize("plugin", ["defense", "optimizer"])
+@known("a seal that fails has no slices to convict by")
 def test_owners_fare_alike_whether_or_not_the_discarded_seal_had_slices(tmp_path, plugin):
-    """One always lies, and one only about the huge slices of that seal."""
-    owners = [
-        {"name": "bad_owner", "ids": [2], "from_step": STRIKE},
-        {"file": "owner.py", "ids": [3]},
-    ]
     for way in (ways := ("bears it", "raises")):
         (tmp_path / way).mkdir()
-        (tmp_path / way / "owner.py").write_text(
-            TOP + "class attack(Attack):\n    def own(self, turn, result):\n"
-            "        return -result if abs(result).max() > 100 else result"
-        )
-    attack = [{"name": "sign_flip", "factor": 1e7, "ids": [0, 1], "from_step": STRIKE}, *owners]
-    tables = {"attack": attack, "exchange": {"late": "drop"}}  # "wait" takes the second for an error
-    sound, summary = (ended(tmp_path / way, plugin, way, **tables) for way in ways)
-    assert (summary.state, summary.model_hash) == ("finished", sound.model_hash)
-    assert stories(tmp_path / "raises") == stories(tmp_path / "bears it")
-    convicted = [(each.worker, each.step, each.reason) for each in sound.convicted]
-    assert convicted == [(0, STRIKE, "false_input"), (1, STRIKE, "false_input"), (2, STRIKE, "false_slice")]
-    assert verdict(tmp_path / "bears it" / "out", [STRIKE])[0]
+    attack = [
+        {"name": "sign_flip", "factor": 1e7, "ids": [0, 1], "from_step": STRIKE},
+        {"name": "bad_owner", "ids": [2], "from_step": STRIKE},
+    ]
+    sound, summary = (ended(tmp_path / way, plugin, way, attack=attack) for way in ways)
+    assert summary.state == "finished"
+    assert [sorted(each.worker for each in it.convicted) for it in (sound, summary)] == [[0, 1, 2]] * 2
+    holds(summary.model_hash == sound.model_hash)
 
 
 def test_the_same_error_fails_a_run_whose_seal_stands(tmp_path):

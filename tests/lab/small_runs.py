@@ -3,7 +3,6 @@
 import shutil
 
 import numpy as np
-from msgspec.structs import replace
 
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.files.items import StepFiles
@@ -42,10 +41,9 @@ def small_spec(base, **tables):
     return spec_from_dict(defaults | tables | {"audit": audit}, base)
 
 
-def simulated(base, name="run", cores=CORES, flaws=(), **tables):
+def simulated(base, name="run", cores=CORES, **tables):
     """The run's folder and its summary."""
-    spec = replace(small_spec(base, **tables), flaws=list(flaws))
-    return base / name, simulate(spec, base, base / name, cores=cores)
+    return base / name, simulate(small_spec(base, **tables), base, base / name, cores=cores)
 
 
 def verdict(run, steps=None):

@@ -28,7 +28,6 @@ LIARS = [
 CASES = {
     "twins on the grid": {"workers": 130, "steps": 4, "attack": LIARS, "audit": {"expel": False}},
     "abandoned seals": {
-        "flaws": ["discarded_slices"],
         "steps": 4,
         "attack": [LIARS[0] | {"count": 2}, LIARS[1] | {"count": 1, "from_step": 2}],
     },

@@ -37,8 +37,7 @@ HONEST = 9
 @pytest.fixture(scope="module")
 def original(tmp_path_factory):
     storage = {"snapshot_every": 6, "inputs_every": 10}
-    flaws = ["discarded_slices"]  # without which only a fault abandons the seal of a convicted owner
-    return simulated(tmp_path_factory.mktemp("verify"), flaws=flaws, attack=ATTACKS, storage=storage)[0]
+    return simulated(tmp_path_factory.mktemp("verify"), attack=ATTACKS, storage=storage)[0]
 
 
 @pytest.fixture

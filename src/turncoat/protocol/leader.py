@@ -8,7 +8,6 @@ A step passes three stages, each of which takes the steps in order: it is sealed
 - Steps are sealed early, on the guess that those still to be judged convict nobody. Nobody is asked to check
   such a seal until its turn, so no worker can learn a draw and then have it dropped.
 - A plug-in's failure on a seal ends the run only if the audits would have let that seal stand.
-  Only then do its slices convict, too, since a seal that fails has none.
 - Records wait as proposals for the keepers and etcd. A new attempt drops them. So whatever must last waits
   until there are none: a conviction, the run's end, and any attempt that no fault forces.
 """
@@ -334,9 +333,10 @@ class Leader:
     def _on_report(self, leader_seal: LeaderSeal, case: Case, machine: int, report: Report) -> None:
         leader_seal.on_report(machine, report)
         if leader_seal.stage == Stage.REPORTED:  # a false slice can be proven only with every host's note
-            case.notes += [each.note for each in leader_seal.reports]
-            if "discarded_slices" in self._spec.flaws:
-                leader_seal.convict_owners()
+            for each in leader_seal.reports:
+                case.notes.append(each.note)
+                for signed, truth in each.false_slices:
+                    case.on_false_slice(signed, truth)
 
     def on_snapshot_hashed(self, ticket: Ticket, snapshot: bytes) -> None:
         if self._leader_seal and self._leader_seal.ticket == ticket and not self._is_ending:
@@ -431,8 +431,6 @@ class Leader:
             leader_seal and (leader_seal.stage == Stage.REPORTED or leader_seal.failure) and case.settled
         ):
             return
-        if not (case.must_reseal or leader_seal.failure):
-            leader_seal.convict_owners()
         if case.convictions and self._proposals:
             return
         self._share(case)

@@ -85,11 +85,6 @@ class LeaderSeal:
         if len(self._reports) == len(self._machines):
             self.stage = Stage.REPORTED
 
-    def convict_owners(self) -> None:
-        for report in self.reports:
-            for signed, truth in report.false_slices:
-                self.case.on_false_slice(signed, truth)
-
     def propose(
         self, previous: bytes, snapshot: bytes, built: ChainState | None = None
     ) -> dict[int, Propose]:

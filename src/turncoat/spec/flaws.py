@@ -584,7 +584,6 @@ FLAWS = (
         lambda spec: "ignore_label" in spec.data.settings and any(table.file for table in spec.attack),
         "a plug-in that extends label_flip may flip labels into the ignored one",
     ),
-    Flaw("discarded_slices", "attack", lambda spec: bool(spec.attack), ""),  # the records show it
 )
 EDITION = len(FLAWS)
 EDITION_0_6, EDITION_0_7, EDITION_0_8 = 36, 69, 82
