@@ -193,21 +193,10 @@ def _late_returns(evidence: Evidence) -> Iterator[str]:
     for fault in evidence.faults:
         due = fault.end + RETURN_S
         is_alone = not any(other.start < due and other.end > fault.end for other in evidence.faults)
-        if (
-            is_alone
-            and not fault.disabling
-            and _meets_the_steps(evidence, fault)
-            and not _rests(evidence, fault)
-        ):
+        if is_alone and not fault.disabling and _meets_the_steps(evidence, fault):
             back = absences.return_after(fault)
             if back.after_s > RETURN_S and (back.seen or is_lacking):
                 yield f"workers were still away {back.after_s:.1f} s after this had ended: {fault.text}"
-
-
-def _rests(evidence: Evidence, fault: Fault) -> bool:
-    """The job was paused from before the fault until its workers were due, so none was running."""
-    around = (gap for gap in evidence.gaps() if gap[0].time < fault.start and fault.end + RETURN_S < gap[1])
-    return any((pause := pause_after(evidence, *gap)) and pause.signs for gap in around)
 
 
 def _meets_the_steps(evidence: Evidence, fault: Fault) -> bool:

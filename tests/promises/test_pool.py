@@ -8,14 +8,13 @@ import pytest
 import tomli_w
 from msgspec.structs import replace
 
-from checks.promises.evidence import Answer, Evidence, Fault, Recall, Receipt, Step, read_lines
+from checks.promises.evidence import Answer, Evidence, Fault, Recall, Step, read_lines
 from checks.promises.machines import TURNCOAT
 from checks.promises.pool import jobs, results, scripted
 from checks.promises.pool.__main__ import of_each_job
 from checks.promises.pool.load import first_traceback
 from checks.promises.pool.record import ADMIN, REVOKED, STRANGER, Aftermath, Pool, Request
 from checks.promises.pool.rules import RULES, covered
-from checks.promises.rules import live
 from turncoat.spec import spec_from_dict
 
 KINDS = ("paused", "is killed (", "cut off", "cannot", "empty disk", "old disk", "all machines")
@@ -298,16 +297,6 @@ def test_only_the_loads_own_plug_in_may_raise_and_only_of_a_bad_disk():
     assert first_traceback(own, False)
     assert first_traceback(own.replace(b"28", b"13"), True)
     assert "host.py" in first_traceback(own + own.replace(b"noting_worker", b"host") + own, True)
-
-
-@pytest.mark.parametrize(("resumes", "is_due"), [(81, False), (79, True)])
-def test_no_workers_are_due_back_while_their_job_is_paused(pool, resumes, is_due):
-    job = pool.jobs["1"]
-    job.faults = [Fault(50, 70, "killed", machines=[1])]
-    job.recall.steps.extend(Step(4 + k, "", "", 3, resumes + 2 * k) for k in range(2))
-    job.recall.jobs.append(Receipt("rival", "2", owner="bob", started=15, commits=[30, 50, 70]))
-    told(paused(14))(pool)
-    assert any("still away" in breach for breach in live(job)) == is_due
 
 
 def test_a_branch_must_repeat_its_job(pool):
