@@ -361,12 +361,19 @@ Its author ran it once to the end, with seed 1 and five keepers. Six machines sh
 
 | Rule | Result |
 | --- | --- |
-| Ordered | **Broken for 4 workers**, probably by the checker's error. Their host took step 47 as a whole state, and they then restarted at that step. Both are logged, but the rule lets the first use up the restart's excuse. It is unchanged |
+| Ordered | **Broken for 4 workers**, by the checker's error, as a second model tester found from the logs. Their host took step 47 as a whole state, and they then restarted at that step. Both are logged, but the rule lets the first use up the restart's excuse. It is unchanged |
 | Live | **Broken 9 times**, with gaps of up to 120 s across several faults. Not traced, and these cores say little about times |
-| Live, 5 more times | The checker awaited the workers of a job that was paused throughout. It no longer does |
+| Live, 5 more times | In four, the checker awaited the workers of a job that was paused. An excuse for that was added, and taken out again: it also covered the fifth, and dropped the check where it should defer it |
 | No log has a traceback | All 14 logs had only the load's own plug-in raising on a full disk, which the manual allows. That one traceback is now passed over, and any other in the log still counts |
 
 All other rules held, those that recompute too. The two changes came after the record, and the load has not run since.
+
+The second tester found the change on tracebacks sound, and the six rules as strict as before. It found these still too lax:
+
+- Faults last up to 12 s, where the old ones lasted 20 or 30. So no hung or dead disk was judged on whether its machine shows. Also missing are a slow processor, faults of single processes, a pause or cut of all, and corruption under a running node.
+- `Pool.reason` lets what the outputs lack grow after a job has closed. It should only shrink.
+- `with_own_faults` merges strikes on all machines that lie 20 s apart into one long fault.
+- Nothing checks that lost large packets give a `problem` within 20 s.
 
 ## Smaller findings
 

@@ -25,5 +25,5 @@ def note_written_files() -> None:
 
 def flush_written_files() -> None:
     for file in [*_files]:
-        with suppress(ValueError):  # it is closed
+        with suppress(ValueError, OSError):  # closed, or its own next write meets that error
             file.flush()
