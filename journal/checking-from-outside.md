@@ -366,7 +366,7 @@ Its author ran it once to the end, with seed 1 and five keepers. Six machines sh
 | Live, 5 more times | In four, the checker awaited the workers of a job that was paused. An excuse for that was added, and taken out again: it also covered the fifth, and dropped the check where it should defer it |
 | No log has a traceback | All 14 logs had only the load's own plug-in raising on a full disk, which the manual allows. That one traceback is now passed over, and any other in the log still counts |
 
-All other rules held, those that recompute too. The two changes came after the record, and the load has not run since.
+All other rules held, those that recompute too. The change on tracebacks came after the record, and the load has not run since.
 
 The second tester found the change on tracebacks sound, and the six rules as strict as before. It found these still too lax:
 
