@@ -1,21 +1,25 @@
 """`verify` believes nothing in a run's results that it can recompute."""
 
 import json
+import re
 import shutil
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
 
 from tests.lab.small_runs import simulated, verdict
+from tests.service.made_runs import make_run
 from turncoat import Run
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.manifest import FormatError
 from turncoat.report.exports import export
 from turncoat.report.page import write_report
-from turncoat.report.table_check import check_tables_of_run
+from turncoat.report.table_check import check_tables, check_tables_of_run
 from turncoat.results.files import Evaluation, read_metrics
 from turncoat.results.score import Scorer
 from turncoat.simulate.command import simulate
+from turncoat.spec.flaws import EDITION
 from turncoat.verify.stored_files import StoredFiles
 
 BACKDOOR = {"name": "backdoor", "count": 3, "factor": 8, "to_step": 5}
@@ -112,6 +116,12 @@ def test_nor_can_the_score_of_a_step_that_was_thinned(tmp_path):
     assert problems_of(run) == ["step 3: metrics.jsonl lacks its score"]
 
 
+def test_a_blanked_last_score_does_not_pass_for_an_overflow(run):
+    edit(run / "metrics.jsonl", 11, loss=None, accuracy=None, backdoor_rate=None)
+    sum_up(run)
+    assert Run(run).summary.state == "diverged" and not verdict(run)[0]
+
+
 def test_the_scores_on_which_a_lifespan_rests_are_always_repeated(tmp_path):
     storage = {"inputs_every": 2, "snapshot_every": 2}
     run, _ = simulated(tmp_path, steps=40, evaluate_every=1, storage=storage, attack=[BACKDOOR], **ALONE)
@@ -189,3 +199,15 @@ def test_a_runs_export_is_checked_by_its_own_age(tmp_path):
     table = run / "export/runs.csv"
     table.write_text(table.read_text().replace(f",{summary.accuracy},", ",0.99,"))
     assert ["export/runs.csv does not follow" in it for it in check_tables_of_run(run, print)] == [True]
+
+
+def test_the_titles_of_two_variants_cannot_be_swapped(tmp_path):
+    for rate, defense in product([0.1, 0.2], ["mean", "median"]):
+        run = tmp_path / f"{defense}-{rate}"
+        make_run(run, 1 - rate, optimizer={"rate": rate}, defense={"name": defense})
+        edit(run / "bundle/manifest.json", 0, edition=EDITION)
+    true = write_report([tmp_path], page := tmp_path / "report.html").read_text()
+    assert not list(check_tables(tmp_path, [], print))
+    page.write_text(re.sub(r"(?<=<h2>optimizer.rate=0\.)[12]", lambda it: str(3 - int(it[0])), true))
+    assert page.read_text() != true
+    assert list(check_tables(tmp_path, [], print))
