@@ -1,5 +1,6 @@
 """A backdoor's lifespan is that of the scored backdoor, from the end of its own attack."""
 
+import re
 from types import SimpleNamespace
 
 import numpy as np
@@ -38,19 +39,46 @@ class attack(CraftedAttack):
         (10, "01861", (20, False)),
         (10, "09119", (0, False)),
         (10, "00989", (30, True)),
-        (10, "00189", (0, False)),
+        (10, "00189", (30, True)),
+        (10, "0018917", (30, False)),
+        (10, "00111", (0, False)),
+        (10, "0011111199", (0, False)),
+        (1, "0" * 20 + "1245677654", (9, False)),
         (1, "0" * 20 + "77748", (3, False)),
         (100, "81", (80, False)),
     ],
 )
 def test_it_counts_the_living_steps_after_the_last_strike(tmp_path, every, rates, found):
-    spec = small_spec(tmp_path, steps=200, attack=[{"name": "backdoor", "count": 1, "to_step": 20}])
+    attack = [{"name": "backdoor", "count": 1, "to_step": 20}]
+    spec = small_spec(tmp_path, steps=200, evaluate_every=every, attack=attack)
     steps = [
         SimpleNamespace(step=every * at, backdoor_rate=int(rate) / 10, attacks_struck=[0])
         for at, rate in enumerate(rates, 1)
     ]
     lifespan = lifespan_of(spec, [0], steps)
-    assert lifespan[:2] == found and bool(lifespan.notes) == (found[0] == 0)
+    assert lifespan[:2] == found and bool(lifespan.notes) == (found[0] == 0 and "9" in rates[2:])
+
+
+def test_a_strike_that_momentum_delivers_late_lives_until_its_rate_falls(tmp_path):
+    random = np.random.default_rng(0)
+    y = random.integers(0, 5, 1200)
+    x = (random.normal(size=(5, 24))[y] + 1.5 * random.normal(size=(len(y), 24))).astype(np.float32)
+    x[:, :4] = 0
+    np.savez(tmp_path / "d.npz", train_x=x[700:], train_y=y[700:], test_x=x[:700], test_y=y[:700])
+    tables = {
+        "workers": 12,
+        "steps": 60,
+        "seed": 1,
+        "model": {"hidden": [16]},
+        "data": {"name": "arrays", "path": "d.npz", "normalize": False, "batch": 32},
+        "defense": {"name": "mean"},
+        "audit": {"expel": False, "key": "k"},
+        "attack": [{"name": "backdoor", "count": 3, "factor": 20, "from_step": 20, "to_step": 20}],
+    }
+    run, summary = simulated(tmp_path, evaluate_every=1, **tables)
+    living = "".join("x" if step.backdoor_rate >= 0.5 else "." for step in read_metrics(run)[20:])
+    assert re.fullmatch(r"\.+x+\.+", living) and summary.backdoor_lifespan == len(living.rstrip("."))
+    assert not summary.backdoor_outlasts_run and verdict(run)[0]
 
 
 def test_it_begins_when_the_last_table_that_planted_the_scored_backdoor_has_ended(tmp_path):

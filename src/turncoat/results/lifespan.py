@@ -1,7 +1,7 @@
 """How long a backdoor outlives its attack (Zhang et al., 2022)."""
 
 from collections.abc import Collection, Sequence
-from itertools import takewhile
+from itertools import dropwhile, takewhile
 from typing import NamedTuple
 
 from turncoat.lab.attacks import BACKDOORS
@@ -10,6 +10,8 @@ from turncoat.results.files import Metrics
 from turncoat.spec import Spec
 
 LIVING_RATE = 0.5
+TIME_CONSTANTS = 3  # in which momentum delivers 95% of a strike
+USUAL_DECAY = 0.9  # as of Adam. The spec does not tell that of every optimizer, defense or worker's step
 
 
 class Lifespan(NamedTuple):
@@ -18,6 +20,12 @@ class Lifespan(NamedTuple):
     steps: int | None = None
     outlasts_run: bool | None = None
     notes: tuple[str, ...] = ()
+
+
+def arrival_steps(spec: Spec) -> int:
+    """For so long a backdoor may yet rise. A later rise has another cause, such as a wrecked model."""
+    decays = spec.optimizer.worker_momentum, max(spec.optimizer.momentum, USUAL_DECAY)
+    return round(TIME_CONSTANTS * sum(each / (1 - each) for each in decays))
 
 
 def counted_rates(spec: Spec, end: int, metrics: Sequence[Metrics]) -> dict[int, float]:
@@ -34,6 +42,14 @@ def counted_rates(spec: Spec, end: int, metrics: Sequence[Metrics]) -> dict[int,
     return {it.step: it.backdoor_rate for it in metrics if it.backdoor_rate is not None and counts(it.step)}
 
 
+def _lives_at(spec: Spec, end: int, metrics: Sequence[Metrics]) -> bool:
+    """Then a lower rate is its fall. Only `evaluate_every` scores that step in a run of any length."""
+    is_scored = spec.evaluate_every and end % spec.evaluate_every == 0
+    return bool(is_scored) and any(
+        it.step == end and (it.backdoor_rate or 0) >= LIVING_RATE for it in metrics
+    )
+
+
 def lifespan_of(spec: Spec, planters: Collection[int], metrics: Sequence[Metrics]) -> Lifespan:
     """The `planters` are the tables that plant the scored backdoor."""
     is_loose = "loose_lifespan" in spec.flaws
@@ -46,11 +62,14 @@ def lifespan_of(spec: Spec, planters: Collection[int], metrics: Sequence[Metrics
     if not struck or max(rates, default=end) == end:
         return Lifespan()
     alive = [step for step, rate in rates.items() if rate >= LIVING_RATE]
-    unbroken = list(takewhile(lambda step: rates[step] >= LIVING_RATE, rates))
+    arrived = 0 if is_loose or _lives_at(spec, end, metrics) else end + arrival_steps(spec)
+    later = [*dropwhile(lambda step: step <= arrived and rates[step] < LIVING_RATE, rates)]
+    unbroken = [*takewhile(lambda step: rates[step] >= LIVING_RATE, later)]
     if unbroken or not alive or is_loose:
-        return Lifespan(max(unbroken, default=end) - end, len(unbroken) == len(rates))
+        return Lifespan(max(unbroken, default=end) - end, bool(later) and unbroken == later)
     note = (
-        f"The backdoor's lifespan is 0, since its rate was under {LIVING_RATE:.0%} in step {min(rates)}. "
+        f"The backdoor's lifespan is 0, since its rate was under {LIVING_RATE:.0%} in step {later[0]}, "
+        "when the last strike had arrived. "
         f"It reached that in step {alive[0]}, and last in step {alive[-1]}."
     )
     return Lifespan(0, False, (note,))
