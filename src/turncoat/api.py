@@ -35,7 +35,7 @@ from turncoat.results.suspicions import read_suspicions
 from turncoat.simulate.batch import simulate_all
 from turncoat.simulate.command import simulate
 from turncoat.spec import Spec, SpecError, read_toml
-from turncoat.spec.sweep import expand, is_sweep, override_all
+from turncoat.spec.sweep import expand, is_sweep, override_all, unkeyed_name
 from turncoat.training.state import MODEL_ROW
 from turncoat.training.stored import read_description
 
@@ -93,7 +93,7 @@ class Experiment:
         """Run or resume every cell with no cluster."""
         endings = simulate_all(self._cells, self._base, Path(out).absolute(), cores, tables=self._tables)
         for ending in endings:
-            _warn_unless_finished(ending.cell.spec.name, ending.state, ending.reason)
+            _warn_unless_finished(unkeyed_name(ending.cell.spec), ending.state, ending.reason)
         return Runs(*(ending.folder for ending in endings if ending.has_run), Path(out, PLANNED_FILE))
 
     def submit(self, client: Client, key: str | None = None, machines: int | None = None) -> list[str]:

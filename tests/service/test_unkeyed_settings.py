@@ -8,8 +8,9 @@ from tests.service.made_runs import make_run
 from turncoat.report.exports import export
 from turncoat.report.live import LiveRun
 from turncoat.report.page import write_report
+from turncoat.report.sweep_check import verify_sweep
 from turncoat.simulate.batch import simulate_all
-from turncoat.spec.sweep import expand, unkeyed_name
+from turncoat.spec.sweep import expand, unkeyed_name, without_keys
 
 
 def test_no_report_and_no_tracker_has_the_key(tmp_path):
@@ -37,6 +38,18 @@ def test_a_cell_that_0_8_0_named_by_its_key_resumes_and_shows_no_key(tmp_path):
     files = [write_report([out], tmp_path / "report.html"), *export([out], tmp_path / "export")]
     assert not [file for file in files if b"sesame" in file.read_bytes()]
     assert "sesame" not in str(LiveRun(first.folder).after(0))
+
+    said = []
+    assert verify_sweep(out, report=said.append, cores=1)
+    (plan := out / "planned.json").write_text(plan.read_text().replace('"workers":4', '"workers":5'))
+    assert not verify_sweep(out, report=said.append, cores=1)
+    assert sum("s: audit.key=#" in line for line in said) >= 2 and "sesame" not in str(said)
+
+
+@pytest.mark.parametrize("quoted", ["audit.key=sesame too, seed=1", 'audit.key ses"', "audit=(KEY=sesame)"])
+def test_nor_does_a_message_that_quotes_an_old_page(quoted):
+    hidden = without_keys(f'it says "{quoted}", and they give "{quoted}"', ["sesame", None, "sesame too"])
+    assert hidden.count("#") == 2 and not re.search("ses|too", hidden)
 
 
 @pytest.mark.parametrize(

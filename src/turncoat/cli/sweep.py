@@ -14,7 +14,7 @@ from turncoat.cli.display import WaitDisplay, duration, plain
 from turncoat.cli.tracking import Track, tracking_folders
 from turncoat.results.files import REPORT_FILE
 from turncoat.spec import SpecError, parse_assignment, read_toml
-from turncoat.spec.sweep import MAX_CELLS, expand, override_all
+from turncoat.spec.sweep import MAX_CELLS, expand, override_all, unkeyed_name
 
 EXPORT_FOLDER = "export"
 NOTABLE_BYTES = 10**7  # the least that a figure of the disk can show
@@ -71,7 +71,7 @@ def sweep(
         count = f"{next(numbers):{len(str(len(cells)))}}/{len(cells)}"
         line = f"{count}  {duration(time.monotonic() - began)}  {ending.state:8} {ending.result:>6}"
         reason = textwrap.indent(ending.reason, "    ")
-        print(plain(f"{line}  {ending.cell.spec.name}\n{reason}".rstrip()), file=sys.stderr)
+        print(plain(f"{line}  {unkeyed_name(ending.cell.spec)}\n{reason}".rstrip()), file=sys.stderr)
 
     with flags.stoppable(), tracking_folders(track, out, (folder_of(it, out) for it in cells)), WaitDisplay():
         endings = simulate_all(every_cell, base, out, cores, show, tell, tables, shard)

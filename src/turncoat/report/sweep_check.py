@@ -4,7 +4,7 @@ The spec must expand to the listed cells, each cell's folder must hold a run of 
 sound, and the tables must be those that the runs give. A folder of other runs has only the last two checks.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,13 +13,13 @@ from turncoat.bundle.needs import engine_bytes
 from turncoat.bundle.planned import PLANNED_FILE, Planned, read_planned
 from turncoat.process.clean_process import CannotReproduce
 from turncoat.protocol.manifest import FormatError
-from turncoat.report.runs import StoredRun, find_runs
+from turncoat.report.runs import StoredRun, find_runs, read_run
 from turncoat.report.table_check import check_tables, check_tables_of_run
 from turncoat.results.files import BUNDLE, REPORT_FILE, SEARCH_FILE
 from turncoat.simulate.batch import MEMORY_SHARE
 from turncoat.simulate.sweep_folder import SPEC_FILE
 from turncoat.spec import SpecError, read_toml
-from turncoat.spec.sweep import expand, experiment_of
+from turncoat.spec.sweep import expand, experiment_of, without_keys
 from turncoat.system.room import free_memory_bytes, usable_cores
 from turncoat.verify.command import MAX_PROBLEMS_SHOWN, verify
 
@@ -33,9 +33,12 @@ def verify_sweep(
 ) -> bool:
     """Whether all is sound. Raises `CannotReproduce` if nothing is wrong, but a run cannot be recomputed."""
     planned = read_planned(out / PLANNED_FILE) if (out / PLANNED_FILE).exists() else []
+    keys = {each.spec.audit.key for each in planned}
+    report = _unkeyed(report, keys)
     begun = [each for each in planned if (out / each.folder / BUNDLE).is_dir()]
     problems = [*_spec_problems(out, planned, report), *_misplaced(out, begun)]
     runs, unknown = [] if problems else [run for run in find_runs([out]) if not run.planned], list[str]()
+    keys.update(run.spec.audit.key for run in runs)
     if not (runs or problems):
         raise SpecError(str(out), "is the folder of a sweep that holds no run yet.")
     for run, found in zip(runs, _verify_runs(runs, steps, cores), strict=True):
@@ -44,7 +47,7 @@ def verify_sweep(
             unknown.append(f"{name}: {found}")
         else:
             problems += [f"{name}: {problem}" for problem in found]
-            report(f"{name}: {'not ' * bool(found)}sound  {run.spec.name}")
+            report(f"{name}: {'not ' * bool(found)}sound  {run.name}")
     if not problems:
         if lacking := len(planned) - len(begun):
             report(f"{lacking} of {len(planned)} cells have no run")
@@ -65,8 +68,14 @@ def verify_reported_run(
     cores: int | None = None,
 ) -> bool:
     """A single run, and then the page and the exports in its folder."""
-    is_sound = verify(folder, steps, lambda line: None if line == "verified" else report(line), cores)
-    return is_sound and _conclude(check_tables_of_run(folder, report), report)
+    if not verify(folder, steps, lambda line: None if line == "verified" else report(line), cores):
+        return False
+    report = _unkeyed(report, [read_run(folder).spec.audit.key])
+    return _conclude(check_tables_of_run(folder, report), report)
+
+
+def _unkeyed(report: Callable[[str], None], keys: Collection[str | None]) -> Callable[[str], None]:
+    return lambda line: report(without_keys(line, keys))
 
 
 def is_search_page(page: Path) -> bool:

@@ -44,7 +44,7 @@ from turncoat.simulate.sweep_folder import (
     share_files,
 )
 from turncoat.spec import PluginError, Spec, SpecError
-from turncoat.spec.sweep import Cell
+from turncoat.spec.sweep import Cell, unkeyed_name
 from turncoat.spec.task import task_of
 from turncoat.system.files import FolderBusy
 from turncoat.system.room import free_disk_bytes, free_memory_bytes, usable_cores
@@ -227,4 +227,4 @@ def _naming(cell: Cell) -> Iterator[None]:
     try:
         yield
     except SpecError as error:
-        raise SpecError(error.field, f'{error.message} (In the cell "{cell.spec.name}".)') from error
+        raise SpecError(error.field, f'{error.message} (In the cell "{unkeyed_name(cell.spec)}".)') from error

@@ -298,6 +298,20 @@ def unkeyed_name(spec: Spec) -> str:
     return re.sub(shown, lambda found: f"{found[1]}{_unkeyed('audit.key', key)}", spec.name)
 
 
+def without_keys(text: str, keys: Iterable[str | None]) -> str:
+    """A message may quote any start of what 0.8.0 wrote: a cell's name, or a row of its page's settings."""
+    known = sorted(filter(None, keys), key=len, reverse=True)
+
+    def hidden(found: re.Match[str]) -> str:
+        starts = {key[:end]: key for key in known for end in range(1, len(key) + 1)}
+        starts = {it: key for it, key in starts.items() if found[2].startswith(it)}
+        start = max(starts, key=len, default="")
+        rest = without_keys(found[2][len(start) :], known)
+        return f"{found[1]}{_unkeyed('audit.key', starts[start]) if start else ''}{rest}"
+
+    return re.sub(r"(?is)(audit\.key[= ]|audit=\([^()]*?\bkey=)(.*)", hidden, text)
+
+
 def _unkeyed(key: str, value: Any) -> Any:
     """A cell's name goes into results and to trackers, where an attack may read it."""
     if key == "audit" and isinstance(value, Mapping):
