@@ -19,6 +19,7 @@ from turncoat.search.plans import (
     toward_worst,
 )
 from turncoat.search.question import CONTROL, Question
+from turncoat.search.read_back import read_back
 from turncoat.simulate.batch import Ending, check_sweep, simulate_all
 from turncoat.simulate.sweep_folder import SPEC_FILE
 from turncoat.spec import SpecError
@@ -54,6 +55,8 @@ def search(
             done = [ending.cell for ending in endings.values() if ending.state in WITH_RESULT]
             simulate_all([*done, *new.values()], questions[0].base, out, cores, note)
     findings = [each.finding() for each in searches]
+    for question, finding in zip(questions, findings, strict=True):
+        read_back(question, finding, out)
     write_json(out / SEARCH_FILE, findings[0] if len(findings) == 1 else Findings(findings))
     write_page(questions, findings, [each.measure for each in searches], out)
     return findings

@@ -47,15 +47,15 @@ class Question:
 
     def cells(self, settings: Settings) -> list[Cell]:
         """The spec's own number of attackers is in no name, so the two parts of a search share those runs."""
-        spec = self._spec_under(settings)
+        spec = self.spec_under(settings)
         for key in [key for key in settings if re.fullmatch(NUMBER_KEY, key)]:
             others = {each: value for each, value in settings.items() if each != key}
             with suppress(SpecError):
-                if replace(shorter := self._spec_under(others), name=spec.name) == spec:
+                if replace(shorter := self.spec_under(others), name=spec.name) == spec:
                     spec, settings = shorter, others
         return [Cell(replace(spec, seed=seed)) for seed in self.seeds]
 
-    def _spec_under(self, settings: Settings) -> Spec:
+    def spec_under(self, settings: Settings) -> Spec:
         axes = {key: [value] for key, value in settings.items()}
         [cell] = expand(spec_to_dict(self.spec) | {"sweep": axes}, self.base)
         return cell.spec
@@ -97,7 +97,7 @@ class Question:
 
     def other_attackers(self, settings: Settings) -> int:
         """Of the tables whose number the breakdown does not vary."""
-        spec = self._spec_under(settings | self._with_own(1))
+        spec = self.spec_under(settings | self._with_own(1))
         return replace(spec, worker=WorkerSpec()).attackers_drawn - 1
 
     def attackers_to_try(self, settings: Settings) -> range:
