@@ -21,7 +21,6 @@
 | A large frozen file that rots while it is open | [Hashing after each call](models-state.md#open-copies-that-rot), which costs a language model a third of a second for each gradient | Locking its pages in memory, for which users get 8 MiB. Or hashing again only once pages have left the cache. Neither was built |
 | A processor that always gets one float32 distance wrong | [An exact check](bugs/distance-wrong-twice-alike.md), which only 8-bit inputs allow | A second machine with the same pieces, so twice the traffic. Not built |
 | A variable that a copy of the environment is asked for | [A refusal by the names that files spell](declared-inputs.md#variables) | `dict(os.environ)` is a plain dict, so only a refusal of every copy. That would turn away `subprocess` and many libraries |
-| `verify` passes changed curves, PDF files and TensorBoard events | Nothing yet. Tables, pages and the texts of heat maps are compared | Their points read back from each format, since the bytes follow the library's version |
 | What the real disk and native code tell a plug-in, and signals in native file calls | [The listener](file-calls.md) | [A mount namespace](sandbox.md), which containers and Ubuntu 24.04 refuse |
 
 ## Scales that drift

@@ -15,7 +15,6 @@ import numpy as np
 import pytest
 
 from tests.command import COMMAND
-from tests.test_known_issues import holds, known
 from turncoat.report import sweep_check
 from turncoat.report.packing import pack
 from turncoat.report.page import render_report
@@ -197,11 +196,10 @@ def test_verify_names_what_does_not_follow(copy, monkeypatch, change, named):
     assert any(line.startswith("FAILED") and named in line for line in said), said
 
 
-@known("curves are not drawn again")
 def test_nor_does_a_figure_with_other_curves(copy, monkeypatch):
     monkeypatch.setattr(sweep_check, "verify", lambda *_: True)
     shutil.copy(copy / "export/grid-train_loss-curves.svg", copy / "export/grid-accuracy-curves.svg")
-    holds(not sweep_check.verify_sweep(copy, report=print))
+    assert not sweep_check.verify_sweep(copy, report=print)
 
 
 @pytest.mark.parametrize("release", [Release.THIS, Release.V0_8])

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
@@ -12,7 +13,7 @@ from turncoat.cli.main import make_app
 from turncoat.report import sweep_check
 from turncoat.search.check import check_search
 from turncoat.search.command import search
-from turncoat.search.question import questions_of
+from turncoat.search.question import Question, questions_of
 from turncoat.spec import SpecError
 
 ASKED = {
@@ -85,3 +86,24 @@ def test_a_search_clears_an_earlier_ones_figures_and_leaves_a_sweep_alone(made, 
     (out / "planned.toml").write_text("workers = 8")
     with pytest.raises(SpecError, match="holds a sweep"):
         search(questions, out, cores=2)
+
+
+def test_verify_fails_a_changed_figure(out):
+    shutil.copy(out / "worst.pdf", out / "breakdown.pdf")
+    (svg := out / "worst.svg").write_text(svg.read_text().replace("#0072b2", "#d55e00"))
+    (page := out / "report.html").write_text(page.read_text().replace(">25%</text>", ">45%</text>"))
+    named = {Path(line.split()[0]).name for line in check_search(out, print)}
+    assert named == {"breakdown.pdf", "worst.svg", "report.html"}
+
+
+@pytest.mark.parametrize("lost", ["attack.0.factor", "attack.0.count"])
+def test_a_search_gives_no_answer_from_runs_of_other_settings(made, out, monkeypatch, lost):
+    """As when a setting was left out of a cell that needed it. Every such cell has run already."""
+    (base, tables), cells = made, Question.cells
+    other = {"attack.0.factor": 9, "attack.0.count": 2}[lost]
+    monkeypatch.setattr(
+        Question, "cells", lambda self, it: cells(self, it | {lost: other} if lost in it else it)
+    )
+    with pytest.raises(SpecError, match=f"is no run under .*{lost}"):
+        search(questions_of(tables | {"search": ASKED}, base), out, cores=2)
+    assert not (out / "search.json").exists()

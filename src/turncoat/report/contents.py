@@ -65,7 +65,7 @@ class Contents:
             void = bool(run.summary and run.summary.void_convictions)
             yield (
                 f"{prefix}timeline",
-                draw_timeline(run.spec, metrics, attackers, stalls, void, run.uncommitted),
+                draw_timeline(run.spec, metrics, attackers, stalls, void, run.uncommitted, run.reported_by),
             )
         curves = run.curves()
         for chart in charts_for(run.manifest.columns):

@@ -10,6 +10,7 @@ from turncoat.report.figures import draw_heat_map, save, style
 from turncoat.report.labels import variant_label
 from turncoat.report.latex import latex_table
 from turncoat.report.own_files import move_in
+from turncoat.report.runs import StoredRun
 from turncoat.report.tables import grid_rows, run_rows, step_rows, to_csv, worst_rows
 from turncoat.results.files import read_metrics
 from turncoat.system.files import PARTIAL_SUFFIX
@@ -37,10 +38,17 @@ def summary_files(contents: Contents) -> dict[str, bytes]:
 
 
 def _write_events(contents: Contents, out: Path) -> Iterator[str]:
+    for name, run in event_files(contents).items():
+        tensorboard.write_events(run, (out / name).parent)
+        yield name
+
+
+def event_files(contents: Contents) -> dict[str, StoredRun]:
+    runs = {}
     for number, (run, place) in enumerate(zip(contents.begun, contents.places, strict=False), 1):
         labels = [place.defense, place.attack, variant_label(place.variant), f"seed={run.spec.seed}"]
-        folder = out / tensorboard.FOLDER / tensorboard.folder_name(number, labels)
-        yield str(tensorboard.write_events(run, folder).relative_to(out))
+        runs[f"{tensorboard.FOLDER}/{tensorboard.folder_name(number, labels)}/{tensorboard.FILE_NAME}"] = run
+    return runs
 
 
 def table_files(contents: Contents) -> Iterator[tuple[str, bytes]]:
@@ -57,17 +65,21 @@ def table_files(contents: Contents) -> Iterator[tuple[str, bytes]]:
 
 def _files(contents: Contents) -> Iterator[tuple[str, bytes]]:
     yield from table_files(contents)
-    for name, figure in _figures(contents):
+    for name, figure in figures(contents):
         yield f"{name}.svg", save(figure, "svg")
         yield f"{name}.pdf", save(figure, "pdf")
 
 
-def _figures(contents: Contents) -> Iterator[Drawing]:
+def figures(contents: Contents) -> Iterator[Drawing]:
+    yield from charts(contents)
+    yield from heat_maps(contents)
+
+
+def charts(contents: Contents) -> Iterator[Drawing]:
     for index in range(len(contents.detailed)):
         yield from contents.run_figures(index)
     for index in range(len(contents.grids)):
         yield from contents.grid_figures(index)
-    yield from heat_maps(contents)
 
 
 def heat_maps(contents: Contents) -> Iterator[Drawing]:

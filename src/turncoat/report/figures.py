@@ -4,6 +4,7 @@ Users' text is drawn as it is written: Matplotlib's reading of `$...$` as mathem
 """
 
 import io
+import re
 import textwrap
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
@@ -20,6 +21,7 @@ from matplotlib.ticker import FuncFormatter, LogLocator, MaxNLocator, NullFormat
 
 from turncoat.report.compare import Grid, Measure, Outcome
 from turncoat.report.curves import Chart, Curve, Scale
+from turncoat.report.releases import Release
 
 Format = Literal["svg", "pdf"]
 
@@ -56,6 +58,10 @@ STYLE: dict[Any, Any] = {
     "lines.linewidth": 1.4,
     "legend.frameon": False,
     "figure.constrained_layout.use": True,
+} | {  # `verify` reads the figures back, so the author's own style must not change these
+    key: value
+    for key, value in matplotlib.rcParamsDefault.items()
+    if re.match(r"axes\.([xy]margin|autolimit|formatter\.use_)|path\.|image\.origin|svg\.image", key)
 }
 
 
@@ -106,8 +112,9 @@ def draw_panels(grid: Grid, name: str, title: str, scale: Scale) -> Figure | Non
     figure = Figure(figsize=(10.5, 0.6 + (2.2 if across > 2 else 3) * down + 0.3 * legend_rows))
     panels = figure.subplots(down, across, sharey=True, squeeze=False).ravel()
     sizes = {cell: max(1.0, *map(abs, curve.low + curve.high)) for cell, curve in curves.items()}
-    tame = [curve for cell, curve in curves.items() if sizes[cell] <= WILD_ABOVE * min(sizes.values())]
-    far = WILD_ABOVE**2 * min(sizes.values())  # a browser refuses a coordinate beyond float32
+    most = WILD_ABOVE * min(sizes.values()) if grid.reported_by > Release.V0_7 else np.inf
+    tame = [curve for cell, curve in curves.items() if sizes[cell] <= most]
+    far = WILD_ABOVE * most if grid.reported_by > Release.V0_8 else np.inf  # a browser has only float32
     for axes, attack in zip(panels, attacks, strict=False):
         for index, column in enumerate(grid.columns):
             if curve := curves.get((attack, column)):

@@ -5,6 +5,7 @@ other words and colours, so there the texts that tell results are compared.
 """
 
 import base64
+import html
 import re
 from collections.abc import Iterator
 from difflib import SequenceMatcher
@@ -22,6 +23,21 @@ MAX_QUOTED = 100
 
 def saved_files(page: str) -> dict[str, bytes]:
     return {name: base64.b64decode(data + "==") for name, data in SAVED.findall(page)}
+
+
+def drawings_in(page: str) -> Iterator[tuple[str, bytes]]:
+    """Each is there twice, to be seen and to be saved. It has the name of the figure that it lies in."""
+    name = ""
+    for found in re.finditer(rf'<figure\b[^>]*\bid="([^"]*)"|</figure>|{DRAWING.pattern}', page, re.DOTALL):
+        if found[0].startswith("<svg"):
+            yield name, found[0].encode()
+        elif found[0].startswith("data:"):
+            try:
+                yield name, base64.b64decode(found[0].partition(",")[2])
+            except ValueError:
+                yield name, b""
+        else:
+            name = html.unescape(found[1] or "")
 
 
 def page_difference(stored: str, made: str, release: Release) -> str:

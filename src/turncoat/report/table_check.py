@@ -1,7 +1,7 @@
 """Whether the report and the exports in a folder say what its runs give.
 
 They are made again, by the rules of each release that could read those runs, and must be one release's in
-full. Curves and TensorBoard's events are not compared, as their bytes follow the libraries' versions.
+full. That includes the drawings and TensorBoard's events. A file that is missing claims nothing.
 """
 
 import csv
@@ -18,12 +18,14 @@ from pathlib import Path
 from turncoat.bundle.planned import PLANNED_FILE
 from turncoat.process.clean_process import CannotReproduce
 from turncoat.protocol.manifest import planned_ends
+from turncoat.report import tensorboard
 from turncoat.report.contents import arrange
-from turncoat.report.exports import heat_maps, table_files
-from turncoat.report.figures import save, style
+from turncoat.report.drawings.check import Stored, wrong_drawings
+from turncoat.report.exports import charts, event_files, figures, table_files
+from turncoat.report.figures import style
 from turncoat.report.own_files import RECORD_FILE, recorded_in
 from turncoat.report.page import render
-from turncoat.report.page_check import page_difference, saved_files
+from turncoat.report.page_check import drawings_in, page_difference, saved_files
 from turncoat.report.releases import Release, able_to_read
 from turncoat.report.runs import WITH_RESULT, StoredRun, find_runs, is_run, read_run
 from turncoat.results.files import BUNDLE, REPORT_FILE
@@ -31,12 +33,12 @@ from turncoat.results.files import BUNDLE, REPORT_FILE
 EXPORT_FOLDER = "export"
 RUNS_TABLE = "runs.csv"
 TABLE_NAME = re.compile(r"(runs|table|worst|(run\d+-)?steps)\.csv|grid\d*-.+(\.tex|-map\.svg)")
+DRAWN_NAME = re.compile(r"(grid\d*-.+-(map|curves)|run\d+-\w+)\.(svg|pdf)|tensorboard/.+")
 HEADS = {
     RUNS_TABLE: b"name,attack,defense,",
     "table.csv": b"variant,attack,",
     "worst.csv": b"variant,defense,",
 }
-SVG_TEXT = re.compile(r"<text\b[^>]*>([^<]*)")
 STATE_LINE = re.compile(r'<p><span class="state (\w+)">\w+</span>\s*(?:([\d,]+) of )?[\d,.e+]+ steps ·')
 COLUMNS_OF_0_8 = {"low", "high", "difference_low", "difference_high", "best", "limit"}
 
@@ -142,7 +144,7 @@ def _check(
     for place in places:
         wrongs = []
         for expected in candidates:
-            if not (wrong := list(expected.differences(place))):
+            if not (wrong := expected.differences(place)):
                 report(f"{place.relative_to(out)}: its tables follow from {expected.words}")
                 break
             wrongs.append(wrong)
@@ -171,14 +173,38 @@ class _Expected:
     def _files(self) -> dict[str, bytes]:
         return dict(table_files(self._contents))
 
-    @cached_property
-    def _maps(self) -> dict[str, bytes]:
-        with style():
-            return {f"{name}.svg": save(figure, "svg") for name, figure in heat_maps(self._contents)}
+    def differences(self, place: Path) -> list[str]:
+        """The tables tell the releases apart, and take far less time than the drawings."""
+        tables = self._in_page(place) if place.is_file() else self._in_export(place)
+        drawn = self._drawn_in_page(place) if place.is_file() else self._drawn_in_export(place)
+        found = [(file, where) for file, where in tables if where] or drawn
+        return [f"{file} does not follow from the runs: {where}" for file, where in found]
 
-    def differences(self, place: Path) -> Iterator[str]:
-        found = self._in_page(place) if place.is_file() else self._in_export(place)
-        return (f"{file} does not follow from the runs: {where}" for file, where in found if where)
+    def _drawn_in_page(self, page: Path) -> Iterator[tuple[Path, str]]:
+        stored = [Stored(page, *each) for each in drawings_in(page.read_text("utf-8", "replace"))]
+        yield from wrong_drawings(stored, charts(self._contents))
+
+    def _drawn_in_export(self, export: Path) -> Iterator[tuple[Path, str]]:
+        recorded, events = recorded_in(export), event_files(self._contents)
+        with style():
+            drawn = [*figures(self._contents)]
+        own = {f"{name}.{kind}" for name, _ in drawn for kind in ("svg", "pdf")} | {*events, *recorded}
+
+        def is_own(file: Path) -> bool:
+            name = str(file.relative_to(export))
+            return file.is_file() and (name in own or (not recorded and bool(DRAWN_NAME.fullmatch(name))))
+
+        files = filter(is_own, sorted([*export.glob("*.svg"), *export.glob("*.pdf")]))
+        yield from wrong_drawings(
+            [Stored(file, file.stem, file.read_bytes()) for file in files],
+            drawn,
+            lambda name: name.endswith("-map") and self._release < Release.THIS,  # which had other colours
+        )
+        for file in filter(is_own, sorted(export.glob(f"{tensorboard.FOLDER}/*/{tensorboard.FILE_NAME}"))):
+            if not (run := events.get(str(file.relative_to(export)))):
+                yield file, "there is no such run"
+            elif not tensorboard.has_events_of(run, file):
+                yield file, "its events differ"
 
     def _in_page(self, page: Path) -> Iterator[tuple[Path, str]]:
         stored = page.read_text("utf-8", "replace")
@@ -191,16 +217,13 @@ class _Expected:
 
     def _in_export(self, export: Path) -> Iterator[tuple[Path, str]]:
         recorded, names = recorded_in(export), tables_in(export)
-        for name in names:
-            made = (self._maps if name.endswith(".svg") else self._files).get(name)
+        for name in (it for it in names if not it.endswith(".svg")):
+            made = self._files.get(name)
             if made is not None or name in recorded or not recorded:
                 yield export / name, self._difference(name, (export / name).read_bytes(), made or b"")
 
     def _difference(self, name: str, stored: bytes, made: bytes) -> str:
         theirs, ours = (data.decode("utf-8-sig", "replace") for data in (stored, made))
-        if name.endswith(".svg"):
-            is_same = SVG_TEXT.findall(theirs) == SVG_TEXT.findall(ours)
-            return "" if is_same else "its texts differ"
         if name.endswith(".tex"):
             return _first_difference(theirs.splitlines(), ours.splitlines())
         try:

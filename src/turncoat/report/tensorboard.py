@@ -1,6 +1,7 @@
 """A run's curves as a TensorBoard event file, with every step and under the names of the report's charts."""
 
 import re
+import tempfile
 from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
@@ -38,6 +39,12 @@ class EventFile:
 
     def close(self) -> None:
         self._writer.close()
+
+
+def has_events_of(run: StoredRun, file: Path) -> bool:
+    """The format fixes every byte."""
+    with tempfile.TemporaryDirectory() as folder:
+        return write_events(run, Path(folder)).read_bytes() == file.read_bytes()
 
 
 def write_events(run: StoredRun, folder: Path) -> Path:

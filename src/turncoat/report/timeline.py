@@ -15,6 +15,7 @@ from matplotlib.patches import Patch
 from numpy.typing import NDArray
 
 from turncoat.report.figures import tick_steps
+from turncoat.report.releases import Release
 from turncoat.results.files import Convicted, Metrics
 from turncoat.results.stalls import Stall
 from turncoat.spec import Spec
@@ -58,6 +59,7 @@ def draw_timeline(
     stalls: Sequence[Stall],
     void: bool,
     uncommitted: Sequence[Convicted] = (),
+    release: Release = Release.THIS,
 ) -> Figure:
     guilty = set(attackers)
     order = sorted(range(spec.workers), key=lambda worker: (worker not in guilty, worker))
@@ -67,7 +69,7 @@ def draw_timeline(
     states = np.maximum.reduceat(states, np.arange(0, len(metrics), stretch), axis=0)
     states = np.maximum.reduceat(states, np.arange(0, spec.workers, bunch), axis=1).T
 
-    names_all = spec.workers <= MAX_NAMED_ROWS
+    names_all = spec.workers <= MAX_NAMED_ROWS and release > Release.V0_7
     figure = Figure(figsize=(10.5, max(3.2, 1.2 + ROW_INCHES * spec.workers) if names_all else 4.2))
     axes = figure.subplots()
     extent = (0.5, states.shape[1] * stretch + 0.5, states.shape[0] * bunch - 0.5, -0.5)

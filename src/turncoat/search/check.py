@@ -4,9 +4,11 @@ Only what was tried is taken from them: the settings, their folders, and the los
 The search's own code then finds the answer again.
 """
 
+import html
 import math
 import re
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -17,14 +19,16 @@ from msgspec.structs import replace
 
 from turncoat.bundle.planned import PLANNED_FILE, read_planned
 from turncoat.report.compare import MEASURES, metric_measures
-from turncoat.report.page_check import page_difference
+from turncoat.report.drawings.check import Stored, wrong_drawings
+from turncoat.report.own_files import search_figures
+from turncoat.report.page_check import drawings_in, page_difference
 from turncoat.report.releases import Release, able_to_read
 from turncoat.report.runs import StoredRun, is_run, read_run
 from turncoat.report.sweep_check import is_search_page
 from turncoat.results.files import REPORT_FILE, SEARCH_FILE
 from turncoat.search.command import Search
 from turncoat.search.findings import Finding, Findings, Trial
-from turncoat.search.page import render_page
+from turncoat.search.page import drawings_of, render_page
 from turncoat.search.plans import Family, Settings
 from turncoat.search.question import CONTROL, NUMBER_KEY, Question, SearchSpec
 from turncoat.simulate.batch import Ending
@@ -33,6 +37,7 @@ from turncoat.spec.sweep import Cell, expand, experiment_of, label_of
 
 LOSS = re.compile(r"breaks the defense if it costs (\d+(?:\.\d+)?(?:e[-+]\d+)?) against")
 FIGURE = re.compile(r"<figure\b.*?</figure>\s*", re.DOTALL)
+PANELS = re.compile(r'<figure data-panels="([^"]*)"')
 OF_RANGES, OF_THE_LOSS = "is at an end of its range", "the loss's interval spans"  # notes on the question
 
 
@@ -59,11 +64,27 @@ def check_search(out: Path, report: Callable[[str], None]) -> list[str]:
     if not is_own:
         return []
     made = render_page(searches[0].asked, findings, [each.measure for each in searches], [])
-    editions = (run.manifest.edition for each in searches for run in each.runs.values())
-    wrongs = [page_difference(FIGURE.sub("", page), made, each) for each in able_to_read(editions)]
+    releases = able_to_read(run.manifest.edition for each in searches for run in each.runs.values())
+    wrongs = [page_difference(FIGURE.sub("", page), made, each) for each in releases]
     if all(wrongs):
         return [f"{out / REPORT_FILE} does not follow from the runs: {wrongs[0]}"]
     report(f"{REPORT_FILE}: its tables follow from the runs")
+    stored_ones = [Stored(out / REPORT_FILE, *each) for each in drawings_in(page)]
+    stored_ones += [Stored(it, it.stem, it.read_bytes()) for it in search_figures(out) if it.is_file()]
+    if not PANELS.search(page) and len(releases) > 1 and any(it.name == "worst" for it in stored_ones):
+        report("the figure `worst` is not checked, since 0.8.0 did not record its ranges")
+        stored_ones = [it for it in stored_ones if it.name != "worst"]
+    figures = drawings_of(_panels_in(page), findings, [each.measure for each in searches])
+    return [
+        f"{file} does not follow from the runs: {how}" for file, how in wrong_drawings(stored_ones, figures)
+    ]
+
+
+def _panels_in(page: str) -> list[Family]:
+    """No other file has the ranges that were asked for."""
+    with suppress(msgspec.MsgspecError):
+        text = html.unescape(found[1]) if (found := PANELS.search(page)) else ""
+        return [it for it in msgspec.json.decode(text, type=list[Family]) if len(it.ranges) == 1]
     return []
 
 

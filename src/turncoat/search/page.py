@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import msgspec
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter
@@ -14,6 +15,7 @@ from turncoat.report.figures import BAND_OPACITY, draw_legend, look_of, save, st
 from turncoat.report.page import Picture, pictures_of, template
 from turncoat.results.files import REPORT_FILE
 from turncoat.search.findings import Finding, Trial
+from turncoat.search.plans import Family
 from turncoat.search.question import Question, SearchSpec
 from turncoat.spec.sweep import label_of
 from turncoat.system.files import write_atomically
@@ -26,22 +28,23 @@ Line = Sequence[tuple[float, Trial]]
 def write_page(
     questions: Sequence[Question], findings: Sequence[Finding], measures: Sequence[Measure], out: Path
 ) -> None:
+    panels = [each for each in questions[0].families if len(each.ranges) == 1][:MAX_PANELS]
     with style():
-        drawings = (
-            list(_drawings(questions[0], findings, measures[0], _names(findings)))
-            if len({it.name for it in measures}) == 1
-            else []
-        )
+        drawings = list(drawings_of(panels, findings, measures))
         pictures = pictures_of(drawings)
         for (name, figure), picture in zip(drawings, pictures, strict=True):
             write_atomically(out / f"{name}.svg", picture.data, durable=False)
             write_atomically(out / f"{name}.pdf", save(figure, "pdf"), durable=False)
-        page = render_page(questions[0].asked, findings, measures, pictures)
+        page = render_page(questions[0].asked, findings, measures, pictures, panels)
     write_atomically(out / REPORT_FILE, page.encode(errors="replace"), durable=False)
 
 
 def render_page(
-    asked: SearchSpec, findings: Sequence[Finding], measures: Sequence[Measure], pictures: Sequence[Picture]
+    asked: SearchSpec,
+    findings: Sequence[Finding],
+    measures: Sequence[Measure],
+    pictures: Sequence[Picture],
+    panels: Sequence[Family] = (),
 ) -> str:
     return template("search.html").render(
         title=findings[0].name.partition(": ")[0],
@@ -53,6 +56,7 @@ def render_page(
             if any(it.name in (each.worst.detection if each.worst else ()) for each in findings)
         ],
         pictures=pictures,
+        panels=msgspec.json.encode(panels).decode(),
         label=label_of,
         text=text_of,
     )
@@ -69,9 +73,13 @@ def text_of(measure: Measure, mean: float | None, interval: tuple[float, float] 
     return measure.shown(mean) + (f" [{', '.join(map(measure.shown, interval))}]" if interval else "")
 
 
-def _drawings(
-    question: Question, findings: Sequence[Finding], measure: Measure, names: list[str]
+def drawings_of(
+    families: Sequence[Family], findings: Sequence[Finding], measures: Sequence[Measure]
 ) -> Iterator[Drawing]:
+    """Each of the `families` has one range, and gets a panel."""
+    if len({it.name for it in measures}) > 1:
+        return
+    measure, names = measures[0], _names(findings)
     if breakdowns := [finding.breakdown for finding in findings if finding.breakdown]:
         figure = Figure(figsize=(8, 4.2))
         axes = figure.subplots()
@@ -82,7 +90,7 @@ def _drawings(
         axes.set(title=measure.title, xlabel="the attackers' share of the workers")
         draw_legend(figure, names, 3)
         yield "breakdown", figure
-    if families := [each for each in question.families if len(each.ranges) == 1][:MAX_PANELS]:
+    if families:
         figure = Figure(figsize=(max(8, 3 * len(families)), 4.2))
         for axes, family in zip(
             figure.subplots(1, len(families), sharey=True, squeeze=False)[0], families, strict=True
