@@ -6,6 +6,7 @@ Most of a release's runs compute all their gradients natively, so they must veri
 import fcntl
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -24,6 +25,7 @@ from tests.releases.make import CASES, FIRST_JOB, SPEC, STOP_AT, extend, joined,
 from tests.support import eventually
 from turncoat import Client, Run, Runs
 from turncoat.bundle.bundle import open_bundle
+from turncoat.ledger.cluster import reserve_ports
 from turncoat.ledger.local.moving import MOVING_NAME
 from turncoat.process.clean_process import CannotReproduce, run_apart
 from turncoat.protocol.manifest import read_manifest
@@ -60,6 +62,13 @@ def only_user(name):
         yield
 
 
+def move(folder):
+    """To reserved ports. Its own would look free while another test's cluster starts or restarts on them."""
+    file = folder / "cluster.toml"
+    file.write_text(re.sub(r"(?m)^port = \d+", lambda _: f"port = {reserve_ports(1)[0]}", file.read_text()))
+    (folder / MOVING_NAME).touch()
+
+
 @pytest.fixture
 def ports(release):
     """A stored cluster takes its own ports while they look free, so two at once would race for them.
@@ -67,8 +76,8 @@ def ports(release):
     The newest release's do. The others' are moved, as if theirs were taken, and so can run side by side.
     """
     if release.archive != ARCHIVES[-1]:
-        for name in ("stopped", "queue"):
-            (release.folder / name / MOVING_NAME).touch()
+        for name in ("finished", "stopped", "queue"):
+            move(release.folder / name)
         yield
         return
     with only_user("ports"):
@@ -246,7 +255,7 @@ def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(
 @pytest.mark.parametrize("release", SINCE_0_4, indirect=True, ids=lambda archive: archive.name)
 def test_paused_and_waiting_jobs_run_as_they_were_submitted(release):
     models, queue = release.said["paused"], release.stored("paused")
-    (queue.out / MOVING_NAME).touch()
+    move(queue.out)
     queue.turncoat("up", "--cluster", queue.out)
     try:
         admin = Client(queue.out, patience_s=120)
@@ -267,7 +276,7 @@ def test_paused_and_waiting_jobs_run_as_they_were_submitted(release):
 def test_a_stored_cluster_knows_who_joined_and_left_and_finishes_their_job(release):
     said, queue = release.said["joined"], release.stored("joined")
     need_libraries_of(next(queue.out.glob("machines/0/node/live/*")))
-    (queue.out / MOVING_NAME).touch()
+    move(queue.out)
     queue.turncoat("up", "--cluster", queue.out)
     try:
         with only_user("joined-port"), joined(queue.out, said["port"]):

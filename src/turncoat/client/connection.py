@@ -3,6 +3,8 @@
 The client learns the other nodes from the first one that it reaches. A token for a cluster that speaks
 HTTPS ends with the fingerprint of the authority of its machines, so a token and one address are
 all that a researcher needs, and the token is sent only to a node that proves to be of that cluster.
+On loopback nothing is proved, and another cluster or program may have the port of a machine that is away.
+So a node's answers name its cluster, and a refusal without that name counts only if most addresses give one.
 """
 
 import http.client
@@ -26,10 +28,12 @@ from turncoat.ledger.local.local_disks import why_down
 from turncoat.ledger.trust.keys import TOKEN_VARIABLE
 from turncoat.queue.access import (
     AUTHORITY_PATH,
+    CLUSTER_HEADER,
     NodeLink,
     admin_token,
     client_tls,
     is_loopback,
+    name_of_secret,
     pinned_fingerprint,
     read_authority,
     url_of,
@@ -56,8 +60,12 @@ class _Problem(msgspec.Struct):
     error: str
 
 
-class _OtherKeys(ConnectionError):
-    """A node has another authority than the token names."""
+class _Caller(msgspec.Struct):
+    name: str
+
+
+class _Stranger(ConnectionError):
+    """What answers may not be of this cluster. Its one argument is the error to raise if it is."""
 
 
 def _decode(kind: type[T], answer: http.client.HTTPResponse) -> T:
@@ -79,6 +87,7 @@ class Connection:
         file = Path(where, CLUSTER_FILE) if os.path.isdir(where) else Path(where)  # noqa: PTH112
         self._knows_all = os.path.isfile(file)  # noqa: PTH113 - `Path` raises for a long list of addresses
         self._cluster = load_cluster(file) if self._knows_all else None
+        self._name = name_of_secret(self._cluster) if self._cluster else None
         if self._cluster:
             self._urls = _urls_of(self._cluster)
             self._token = self._token or admin_token(self._cluster)
@@ -144,7 +153,7 @@ class Connection:
         """Try the nodes in turn. `work_s` is how long a healthy node may take over this request."""
         deadline = time.monotonic() + self.patience_s
         problems: dict[str, str] = {}
-        strangers: set[str] = set()
+        strangers: dict[str, RequestError] = {}
         rounds = 0
         while True:
             rounds += 1
@@ -153,14 +162,14 @@ class Connection:
             for url in [] if down else list(self._urls):
                 try:
                     if work_s > ANSWER_S:  # do not wait that long for a node that is paused
-                        self._try(url, "GET", "/api/me", lambda _: None, None, ANSWER_S * rounds)
+                        self._try(url, "GET", "/api/me", partial(_decode, _Caller), None, ANSWER_S * rounds)
                     return self._try(url, method, path, read, body, ANSWER_S * rounds + work_s)
                 except (OSError, http.client.HTTPException, NotNow) as error:
                     problems[url] = str(error) or type(error).__name__
                     self._urls.append(self._urls.pop(self._urls.index(url)))
-                    strangers.update([url] if isinstance(error, _OtherKeys) else [])
+                    strangers.update({url: error.args[0]} if isinstance(error, _Stranger) else {})
             if len(strangers) > len(self._urls) / 2:  # fewer may be nodes that missed a rotation
-                raise NoToken(problems[min(strangers)])
+                raise strangers[min(strangers)]
             if time.monotonic() > deadline:
                 raise NotNow("no node can answer: " + "; ".join(f"{u}: {p}" for u, p in problems.items()))
             time.sleep(RETRY_S)
@@ -188,16 +197,19 @@ class Connection:
             headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
             link.request(method, path, body, headers)
             answer = link.getresponse()
-            if answer.status != http.HTTPStatus.OK:
-                problem = msgspec.json.decode(answer.read(), type=_Problem)
-                raise BY_STATUS.get(answer.status, RequestError)(problem.error)
-            return read(answer)
-        except msgspec.DecodeError as error:
-            raise RequestError(
-                f"{url} does not answer like a turncoat node of this release: {error}"
-            ) from error
+            name = answer.getheader(CLUSTER_HEADER)
+            if answer.status == http.HTTPStatus.OK:
+                result, self._name = read(answer), self._name or name
+                return result
+            error = BY_STATUS.get(answer.status, RequestError)(_decode(_Problem, answer).error)
+            if not isinstance(error, NoToken):
+                raise error
+        except msgspec.DecodeError as problem:
+            error = RequestError(f"{url} does not answer like a turncoat node of this release: {problem}")
         finally:
             link.close()
+        is_ours = url.startswith("https:") or (name and name == self._name)
+        raise error if is_ours else _Stranger(error)
 
     def _open(self, url: str, timeout_s: float) -> http.client.HTTPConnection:
         parts = urlsplit(url)
@@ -219,8 +231,8 @@ class Connection:
         except ValueError as error:
             raise ConnectionError("it sent no certificate") from error
         if fingerprint != pinned_fingerprint(self._token):
-            raise _OtherKeys(
-                f"the token was not issued by the cluster at {address}, or its keys were rotated"
+            raise _Stranger(
+                NoToken(f"the token was not issued by the cluster at {address}, or its keys were rotated")
             )
         return client_tls(authority)
 

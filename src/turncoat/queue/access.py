@@ -24,6 +24,7 @@ from turncoat.queue.job import FORMAT
 from turncoat.spec.seeds import derive
 
 AUTHORITY_PATH = "/machines-ca.pem"
+CLUSTER_HEADER = "Turncoat-Cluster"  # of an answer: `name_of_secret`
 NODE_NAME = "node.turncoat.invalid"  # asked for in the TLS handshake, and never looked up
 LONG_WAIT_S = 60.0  # for an answer. Meanwhile the node must show that it runs:
 ASK_EVERY_S, SILENT_S = 5, 15

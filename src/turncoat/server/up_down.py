@@ -20,7 +20,6 @@ import psutil
 from turncoat.client.connection import Connection
 from turncoat.ledger.cluster import (
     FILE_NAME,
-    FIXED_PORTS,
     Cluster,
     generate_keys,
     load_cluster,
@@ -193,8 +192,8 @@ def supervise(folder: Path) -> None:
         nodes[disk].start()
     listed, claims = None, Claims()
     while not all(node.done for node in nodes.values()):
-        # Nothing listens on a removed machine's ports. One claim keeps other clusters off all of them.
-        claims.take(port_claim(machine.port + FIXED_PORTS) for machine in cluster.machines)
+        # Nothing listens on a removed machine's ports. New clusters and stopped ones both heed this claim.
+        claims.take(port_claim(machine.http_port) for machine in cluster.machines)
         if stop.is_set():
             for node in nodes.values():
                 node.stop(NODE_GRACE_S)

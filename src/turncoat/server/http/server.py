@@ -10,7 +10,7 @@ from aiohttp.typedefs import Handler
 
 from turncoat.ledger.errors import Unavailable
 from turncoat.protocol.manifest import FormatError
-from turncoat.queue.access import node_token, same_secret, server_tls
+from turncoat.queue.access import CLUSTER_HEADER, name_of_secret, node_token, same_secret, server_tls
 from turncoat.queue.errors import BadRequest, NotNow, NoToken, RequestError
 from turncoat.server import dashboard
 from turncoat.server.http import (
@@ -105,6 +105,7 @@ async def add_headers(request: web.Request, response: web.StreamResponse) -> Non
     response.headers.update(HEADERS)
     if request.path.startswith(GUARDED):
         response.headers["Cache-Control"] = "no-store"
+        response.headers[CLUSTER_HEADER] = name_of_secret(request.app[CONTEXT].cluster)
 
 
 def make_app(context: Context, disk_problem: Callable[[], str]) -> web.Application:
