@@ -199,7 +199,10 @@ class Contacts:
     def in_step(self, machine: int, since: float) -> bool:
         """Whether a machine has every step that this host knew to be committed at that time."""
         step = self.pings[machine].step
-        return next((step >= head for time, head in reversed(self._heads) if time <= since), True)
+        for time, head in reversed(self._heads):
+            if step >= head or time <= since:
+                return step >= head
+        return True
 
     def is_blind(self, machine: int) -> bool:
         """Whether a machine has not been ready for a while, in which etcd did answer this one."""

@@ -18,7 +18,7 @@ from turncoat.protocol.statements import NOTHING, SIGNATURE_BYTES, Hash, Signatu
 
 HASH_BYTES = len(NOTHING)
 DIGEST, SIGNATURE = np.dtype((np.void, HASH_BYTES)), np.dtype((np.void, SIGNATURE_BYTES))
-LONG_IDS = 256  # from which MessagePack gives each worker's id three bytes
+TWO_BYTE_IDS, THREE_BYTE_IDS = 128, 256  # from which MessagePack gives a worker's id so many
 
 Places = NDArray[np.intp]
 
@@ -151,33 +151,30 @@ class EntryTable(Struct, frozen=True, array_like=True):
 
     def contents(self) -> bytes:
         """As `contents_of` its entries."""
-        first = [(entry.worker, entry.digest) for entry in self._with_short_ids()]
-        return hash_of(self._packed(first, b"\x92\xcd", b"\xc4\x20", self.digests))
+        return hash_of(self._packed(b"\x92", b"\xc4\x20", self.digests))
 
     def encoded(self) -> bytes:
         """As MessagePack has a list of its entries."""
-        if self.resets:
+        if self.resets or not self.packed_signatures:
             return msgspec.msgpack.encode(list(self))
         signatures, norms = np.frombuffer(self.packed_signatures, SIGNATURE), self.norms.astype(">f8")
         fields = b"\xc4\x20", self.digests, b"\xc4\x40", signatures, b"\xcb", norms, b"\xc2"
-        return self._packed(self._with_short_ids(), b"\x95\xcd", *fields)
+        return self._packed(b"\x95", *fields)
 
-    def _with_short_ids(self) -> list[Entry]:
-        return list(self.at(np.arange(bisect_left(self.ids, LONG_IDS))))
-
-    def _packed(self, first: list[Any], opening: bytes, *fields: bytes | NDArray[Any]) -> bytes:
-        """A list of the `first` rows, and then of those that these codes and columns make."""
-        if len(first) == len(self):
-            return msgspec.msgpack.encode(first)
+    def _packed(self, opening: bytes, *fields: bytes | NDArray[Any]) -> bytes:
+        """A list of the rows that an `opening`, the workers, and these codes and columns make."""
         columns = [
-            np.frombuffer(each, f"V{len(each)}") if isinstance(each, bytes) else each[len(first) :]
-            for each in (opening, self.workers.astype(">u2"), *fields)
+            np.frombuffer(each, f"V{len(each)}") if isinstance(each, bytes) else each
+            for each in (opening + b"\xcd", self.workers.astype(">u2"), *fields)
         ]
-        rows = np.empty(len(self) - len(first), [("", column.dtype) for column in columns])
+        rows = np.empty(len(self), [("", column.dtype) for column in columns])
         for name, column in zip(rows.dtype.names or (), columns, strict=True):
             rows[name] = column
-        head = _list_head(len(first))
-        return b"".join([_list_head(len(self)), msgspec.msgpack.encode(first)[len(head) :], rows.data])
+        cells = rows.view(np.uint8).reshape(len(rows), rows.itemsize)
+        two, three = bisect_left(self.ids, TWO_BYTE_IDS), bisect_left(self.ids, THREE_BYTE_IDS)
+        shortest, shorter = cells[:two, 2:], cells[two:three, 1:]  # these rows begin later
+        shortest[:, 0], shorter[:, 0], shorter[:, 1] = opening[0], opening[0], 0xCC
+        return b"".join([_list_head(len(rows)), shortest.tobytes(), shorter.tobytes(), rows[three:].data])
 
 
 Entries = Sequence[Entry] | EntryTable

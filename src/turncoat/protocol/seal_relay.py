@@ -73,9 +73,10 @@ def _fan(setting: Setting, entries: EntryTable) -> int:
 
 
 def _pass_on(setting: Setting, ports: Ports, relayed: Relayed, machines: Sequence[int]) -> None:
-    fan = _fan(setting, relayed.entries)
+    fan, last = _fan(setting, relayed.entries), replace(relayed, onward=[])  # which is encoded once for all
     for index, machine in enumerate(machines[:fan]):
-        ports.send(machine, replace(relayed, onward=list(machines[fan + index :: fan])))
+        onward = list(machines[fan + index :: fan])
+        ports.send(machine, replace(relayed, onward=onward) if onward else last)
 
 
 class SealRelay:
