@@ -1,6 +1,7 @@
 """Runs a ticket's long work on threads, and drops its reports once the ticket is abandoned."""
 
 import asyncio
+import queue
 import threading
 from collections.abc import Callable
 from functools import partial
@@ -69,16 +70,16 @@ class TicketJob:
         """
         post = self._jobs.inbox.post_first if goes_first else self._jobs.inbox.post
 
-        def deliver(delivered: threading.Event, *args: Any) -> None:
+        def deliver(delivered: queue.SimpleQueue[None], *args: Any) -> None:
             if not self._is_abandoned:
                 handler(*args)
-            delivered.set()
+            delivered.put(None)
 
         def report(*args: Any) -> None:
-            delivered = threading.Event()
+            delivered: queue.SimpleQueue[None] = queue.SimpleQueue()
             post(deliver, delivered, *args)
             if waits and threading.current_thread() is not threading.main_thread():
-                delivered.wait()
+                delivered.get()
 
         return report
 

@@ -9,7 +9,7 @@ import signal
 import threading
 from collections.abc import Callable, Container, Iterator
 from contextlib import suppress
-from pathlib import Path
+from functools import partial
 
 LOOK_S = 1.0
 PAUSED_LOOKS = 5  # in a row, so that whoever replaces a paused process comes first
@@ -40,10 +40,19 @@ def _paused(pid: int, spared: Container[int]) -> Iterator[int]:
         return
     children = []
     with suppress(OSError):  # it has ended
-        if Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].startswith(b" T"):
+        if _read(f"/proc/{pid}/stat").rpartition(b")")[2].startswith(b" T"):
             yield pid
-        for thread in Path(f"/proc/{pid}/task").iterdir():
+        for thread in list(os.scandir(f"/proc/{pid}/task")):
             with suppress(OSError):
-                children += (thread / "children").read_bytes().split()
+                children += _read(f"{thread.path}/children").split()
     for child in children:
         yield from _paused(int(child), spared)
+
+
+def _read(path: str) -> bytes:
+    """With three calls of the system where a file object makes eight, each of which hands the GIL over."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        return b"".join(iter(partial(os.read, descriptor, 4096), b""))
+    finally:
+        os.close(descriptor)

@@ -168,8 +168,8 @@ class Workers:
 
     # Requests and answers
 
-    def ask(self, lives: Iterable[Live]) -> None:
-        """Sent by `flush`, or once the loop has dealt with the messages that this turn posts.
+    def ask(self, lives: Iterable[Live], at_once: bool = False) -> None:
+        """Sent `at_once`, by `flush`, or once the loop has dealt with the messages that this turn posts.
 
         Among awake workers it gets a small share of a core, and a leader here would start its clock late.
         """
@@ -183,7 +183,9 @@ class Workers:
                 self._called[worker].postponed.append(number)
             else:
                 ask(live, worker, number, encode(request), _KINDS[claim.kind], encode(claim), *live.intake)
-        if not self._is_flush_due:
+        if at_once:
+            self.flush()
+        elif not self._is_flush_due:
             self._is_flush_due, loop = True, asyncio.get_running_loop()
             loop.call_soon(loop.call_soon, self.flush)
 
