@@ -59,7 +59,7 @@ from the reason fails beyond twelve. So the leader's heartbeat carries the worke
 
 ## Small rules of display
 
-- A stall lasts from the commit before it to the one after, or to the run's end. If the run was paused or stopped meanwhile, its length is unknown.
+- A stall lasts from the commit before it to the one after, or to the run's end. If the run was paused or stopped meanwhile, its length is unknown, unless a cancel ends it. It then lasts until the cancel, with the time for which the run was down.
 - A table's colours go half by value and half by rank.
 - Only all is 100%, and only none is 0%. Only a finished job has final figures.
 - The time left follows the last 10 seconds' steps, leaving out any stall.

@@ -14,7 +14,7 @@ use a real browser. The eighth, an unmarked bound in `worst.csv`, went with [div
 | "6 admitted" for 8, and "stalled" under "cancelled" | A worker counted under one mark only, and a view without a step left the old grid standing | Inputs and convictions are counted apart, and the job's state says whether it stalls |
 | The title, the name and an old error outlived a session | Each was cleared in another place, or in none | One function clears all, also when another tab changes the session. Late answers are dropped |
 | Cancelled jobs were "stopped" in a report | A summary has no state `cancelled` | Reports and their exports use the queue's word |
-| A stall counted the time that the cluster was down | It was taken to last until the next start | Its length is then unknown: a process that is killed logs no end |
+| A stall counted the time that the cluster was down | It was taken to last until the next start | Its length is then unknown: a process that is killed logs no end. Only a stall that a cancel ends has one all the same, from its start to the cancel |
 
 - **Cost:** A strike in a job takes one write to etcd, for which its host waits, and about 150 bytes there until the run is deleted.
   Without a quorum `/api/machines` and `/metrics` wait 1.5 s for nodes that are silent.

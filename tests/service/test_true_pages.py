@@ -4,6 +4,7 @@ import json
 import math
 import random
 import re
+import time
 
 import pytest
 from playwright.sync_api import expect
@@ -24,6 +25,14 @@ pytestmark = pytest.mark.cluster
 LIAR = {"name": "sign_flip", "ids": [0], "from_step": 3}
 DROP = {"audit.spot": 6, "exchange.late": "drop"}
 STATUS_OF = "name => fetch('/api/jobs', {headers: {'Turncoat-Session': name}}).then(each => each.status)"
+HELD_AT_STEP_6 = """
+import os, time
+
+def send(gradient, slots, step, worker):
+    while step == 6 and worker >= 3 and os.path.exists({flag!r}):  # a trial has other workers
+        time.sleep(0.05)
+    return gradient
+"""
 
 
 @pytest.fixture(scope="module")
@@ -176,9 +185,11 @@ def test_every_tab_follows_the_session(page, cluster):
 
 
 def test_a_restart_leaves_nothing_of_the_session_and_a_stall_lasts_until_its_cancel(page, cluster):
+    submitted = time.time()
     job = open_job(page, cluster, DROP | {"name": "a secret name"}, attack=[silent([0, 1], 3)])
     expect(page.locator("#stalls .state")).to_have_text("stalled")
     expect(page.locator("#workers h2")).to_contain_text("at step 3, which is stalled")
+    stalled = time.time()
     cluster.on("down")
     expect(page.locator("#trouble")).to_contain_text("does not answer")
     cluster.on("up")
@@ -192,9 +203,29 @@ def test_a_restart_leaves_nothing_of_the_session_and_a_stall_lasts_until_its_can
         lambda: re.search("running.*stalled.*starting.*stalled", str([e.state for e in read_events(folder)]))
     )
     expect(stalls.locator(".state")).to_have_text("stalled")
+    least_s = time.time() - stalled
     cluster.admin.cancel(job)
     expect(page.locator("#result")).to_contain_text("Attackers (2)")
-    expect(stalls.locator("td:nth-child(3)")).to_have_text([re.compile(r"^\d")])  # until the cancel
+    expect(lasted := stalls.locator("td:nth-child(3)")).to_have_text([re.compile(r"^\d")])
+    number, unit = lasted.inner_text().split()
+    unit_s = {"s": 1, "min": 60}[unit]  # to which it is rounded
+    assert least_s / unit_s - 0.5 <= float(number) <= (time.time() - submitted) / unit_s + 0.5
+
+
+def test_a_stall_that_a_commit_ends_has_no_length_if_the_cluster_was_down(page, cluster, tmp_path, flag):
+    (tmp_path / "held.py").write_text(HELD_AT_STEP_6.format(flag=str(flag)))
+    flag.touch()
+    job = open_job(page, cluster, DROP | {"worker.file": str(tmp_path / "held.py")})
+    expect(page.locator("#workers h2")).to_contain_text("at step 6, which is stalled")
+    cluster.on("down")
+    flag.unlink()
+    cluster.on("up")
+    expect(page.locator("#sign-in")).to_be_visible()
+    assert cluster.admin.wait(job).state == "finished"
+    sign_in(page, page.url, cluster.token)
+    expect(page.locator("#workers h2")).to_contain_text("at step 10, the last")
+    stalls = page.locator("#stalls tbody tr").filter(has=page.locator("td:first-child", has_text="5"))
+    assert stalls.locator("td:nth-child(3)").all_inner_texts() == ["unknown"]
 
 
 def test_without_a_quorum_a_researchers_first_page_shows_who_answers_also_when_reloaded(page, tmp_path):
