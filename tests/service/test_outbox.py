@@ -9,11 +9,13 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from tests.ledger.rig import Rig
+from tests.service.test_download import nodes  # noqa: F401
 from tests.service.test_job_files import blob_of, ended_job
 from tests.service.test_upkeep import EMPTY
 from tests.support import eventually
@@ -213,13 +215,9 @@ def test_a_machine_whose_disk_has_died_is_needed_only_until_the_job_closes(node)
     assert not node.table.jobs_on(0, 4)
 
 
-@pytest.mark.parametrize(
-    "room",
-    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a pack is written on that disk"))],
-)
-def test_outputs_that_have_filled_the_disk_arrive(node, monkeypatch, room):
+def test_outputs_that_have_filled_the_only_keepers_disk_arrive(node, monkeypatch):
     def scratch(plain=node.files.blobs.scratch):
-        if len([*node.disk.glob("**/logs/*")]) > room:
+        if len([*node.disk.glob("**/logs/*")]) > 2:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         return plain()
 
@@ -232,6 +230,33 @@ def test_outputs_that_have_filled_the_disk_arrive(node, monkeypatch, room):
     node.is_at_work = False
     node.outbox.close(time.monotonic() + 60)
     assert node.stored() == [("a", "x"), ("b", "x")] and "beyond" in outputs.lack_of(node.job)
+
+
+@pytest.mark.parametrize("machine", [0, 3], ids=["a keeper", "no keeper"])
+def test_a_disk_that_stays_full_sends_each_stay_to_a_majority(node, nodes, monkeypatch, machine):  # noqa: F811
+    for keeper in (1, 2):
+        nodes.serve(keeper)
+    own, node.files = node.files, nodes.job_files[machine]
+    for name in own.blobs.names():
+        blob_of(node.files.blobs, own.blobs.path(name).read_bytes())
+    monkeypatch.setattr(node.files.blobs, "scratch", Mock(side_effect=OSError(errno.ENOSPC, "it is full")))
+    monkeypatch.setattr(outputs, "MOST_BYTES", 2)
+    node.disk = node.files.folder / "outputs"
+    node.restart()
+    for names in ("a", "bcd"):
+        node.begin()
+        for name in names:
+            node.write(name)
+        node.leave()
+    for node.files in nodes.job_files[1:3]:
+        assert node.stored() == [("a", "x"), ("b", "x")] and "beyond" in outputs.lack_of(node.job)
+
+
+def test_a_keeper_with_a_full_disk_is_not_counted(nodes, monkeypatch):  # noqa: F811
+    nodes.serve(1)
+    monkeypatch.setattr(nodes.job_files[0].blobs, "scratch", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+    with pytest.raises(NotNow, match="machine 0 has a full disk"):
+        nodes.job_files[0].share([b"a pack"])
 
 
 def test_the_limit_counts_the_files_own_bytes_over_all_stays(node, monkeypatch):

@@ -1,13 +1,17 @@
 """A job keeps what its plug-ins write in `outputs`, and nothing else, until it is deleted."""
 
+import os
 import subprocess
 import sys
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from tests.service.lasting import lasting_cluster
 from tests.support import eventually
 from turncoat import Run
+from turncoat.queue.errors import WrongState
 
 WRITING = """
 def defend(rows, step):
@@ -46,6 +50,21 @@ log = open("logs/steps.txt", "a")
 def defend(rows, step):
     print(step, file=log)
     return rows.mean(0)
+"""
+FAILING = """
+import os, signal, time
+from turncoat.lab.attacks import Attack
+
+def await_word(file):
+    while not os.fstat(file.fileno()).st_size:
+        time.sleep(0.05)
+
+class attack(Attack):
+    def poison(self, x, y, classes):
+        for name in ("logs/poisoned.txt", "elsewhere.txt"):
+            with open(name, "w") as file:
+                file.write("poison")
+        {}
 """
 PLUGINS = {"writing": WRITING, "loading": LOADING, "poisoning": POISONING, "scoring": SCORING}
 SPEC = """
@@ -106,6 +125,35 @@ def test_every_hooks_outputs_arrive_also_from_a_removed_machine_and_go_with_the_
     assert outputs_of(fetched) >= {*wanted, ("logs", "scored.txt", "metric")}
     assert {path.name for path in (fetched / "outputs").iterdir()} == {"0", "1"}
     assert not [*fetched.rglob("elsewhere.txt")] and Run(fetched).verify([3])
+
+
+@pytest.mark.cluster
+def test_a_job_that_never_starts_keeps_what_was_written_as_it_was_prepared(tmp_path):
+    def submit(ending):
+        lab.spec.with_name("failing.py").write_text(FAILING.format(ending))
+        return lab.admin.submit(lab.spec)[0]
+
+    def fetch(job):
+        with suppress(WrongState):
+            return lab.admin.fetch(job, tmp_path / job)
+
+    wanted = {("logs", "loaded.txt", "load"), ("logs", "poisoned.txt", "poison")}
+    with lasting_cluster(tmp_path, "--machines", "1") as lab:
+        lab.spec.with_name("loading.py").write_text(LOADING)
+        lab.spec.write_text(SPEC + 'attack = [{file = "failing.py", count = 1}]')
+        for ending in ("os.kill(os.getpid(), signal.SIGKILL)", "raise ValueError('no poison')"):
+            ended = lab.admin.wait(submit(ending))
+            assert ended.state == "failed" and outputs_of(fetch(ended.id)) == wanted
+        assert "no poison" in ended.reason
+        first, again = (lab.on("fetch", ended.id, "--all", "--out", tmp_path / "all") for _ in range(2))
+        assert "only outputs" in first and "only outputs" not in again
+        assert outputs_of(tmp_path / "all" / ended.id) == wanted
+
+        job = submit("with open('logs/wait', 'w') as file: await_word(file)\n        return x, y")
+        waiting = eventually(lambda: [folder for folder, _, names in os.walk(lab.out) if "wait" in names])
+        lab.admin.cancel(job)
+        Path(waiting[0], "wait").write_text("go on")
+        assert outputs_of(eventually(lambda: fetch(job))) == wanted
 
 
 @pytest.mark.parametrize("writes", [True, False])

@@ -55,6 +55,7 @@ from turncoat.system.scratch import UNREAD, new_scratch, temporary_root, tidy, w
 T = TypeVar("T")
 
 UPLOADED = ".frozen"  # in a submission
+COPIES = ".scratch"  # likewise: a copy of the folder for each process of a job's check
 FIRST_OUTPUTS = "outputs"  # beside the bundle of a job that is prepared, whose trials write in `SCRATCH`
 
 
@@ -120,7 +121,7 @@ class Watcher:
             offered=[]
             if self._store or is_job
             else [*frozen.others.keys() - {*frozen.secrets, *self._covered}],
-            scratch=str(base.absolute() / ".scratch") if is_job else "",
+            scratch=str(base.absolute() / COPIES) if is_job else "",
             readable=[str(each.absolute()) for each in readable],
             is_for_job=is_for_job or is_job or bool(self._store),
         )

@@ -156,15 +156,17 @@ def fetch(
     if not everything:
         print(_fetch(client, job_id, out))
         return
-    from turncoat.client.fetched import is_run_of
+    from turncoat.client.fetched import has_only_outputs, is_run_of
 
     client.write_planned(job_id, out)  # also before, in case the fetching is cut short
     others = []
     for job in client.siblings(job_id):
         if (folder := out / job.id).exists() and not (folder.is_dir() and not any(folder.iterdir())):
+            if job.over and not job.step and folder.is_dir() and has_only_outputs(folder):
+                continue
             if not (client.is_fetched(job, folder) if job.over else is_run_of(job, folder)):
                 others.append(str(folder))
-        elif not (job.over and job.started is not None and _try_fetch(client, job.id, folder)):
+        elif not (job.over and _try_fetch(client, job.id, folder)):
             print(f"job {job.id} has no run to fetch: it is {job.state} at step {job.step}", file=sys.stderr)
     if others:
         what = "holds another run than its job's, or only a part of it"
@@ -177,7 +179,7 @@ def fetch(
 
 
 def _try_fetch(client: "Client", job_id: str, out: Path) -> bool:
-    """False for a job that got its machines, and ended before it was prepared."""
+    """False for a job that never started, and has no outputs."""
     with suppress(WrongState):
         with _unless_deleted(job_id):
             _fetch(client, job_id, out)
@@ -186,10 +188,12 @@ def _try_fetch(client: "Client", job_id: str, out: Path) -> bool:
 
 
 def _fetch(client: "Client", job_id: str, out: Path) -> Path:
-    from turncoat.client.fetched import lack_in
+    from turncoat.client.fetched import has_only_outputs, lack_in
 
     with FetchDisplay(job_id) as display:
         folder = client.fetch(job_id, out, display.show)
+    if has_only_outputs(folder):
+        print(f"job {job_id} never started, so it has only outputs", file=sys.stderr)
     if lack := lack_in(folder):
         print(f"job {job_id}: {lack}", file=sys.stderr)
     return folder

@@ -7,12 +7,18 @@ from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.queue.errors import FETCHED_EARLY, LACK_FILE
 from turncoat.queue.job import JobView
 from turncoat.results.files import BUNDLE, read_steps, read_written_status
+from turncoat.system.files import names_in
 
 
 def is_run_of(job: JobView, folder: Path) -> bool:
     with suppress(OSError, FormatError):
         return job.run == read_manifest(folder / BUNDLE)[0].run
     return False
+
+
+def has_only_outputs(folder: Path) -> bool:
+    """As for a job that never started."""
+    return names_in(folder) == [Path(LACK_FILE).parent.name]
 
 
 def lack_in(folder: Path) -> str:

@@ -21,6 +21,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
 
 from turncoat.ledger.cluster import Cluster
 from turncoat.protocol import manifest
@@ -28,9 +29,10 @@ from turncoat.queue.errors import NotNow
 from turncoat.queue.files import job_logs
 from turncoat.queue.files.blobs import Blobs, WrongBlob, has_name
 from turncoat.queue.files.download import Download
-from turncoat.queue.files.peers import Peers, Silent, Stuck
+from turncoat.queue.files.peers import Peers, Silent, Stuck, size_of
 from turncoat.queue.job import Job
 from turncoat.results.files import BUNDLE
+from turncoat.system.disk import FULL
 from turncoat.system.scratch import remove_tree
 
 PACKAGE_FILE = "submission.json"
@@ -73,16 +75,25 @@ class JobFiles:
     def _keeper(self) -> bool:
         return self._index in self._cluster.all_keepers
 
-    def share(self, names: Collection[str]) -> None:
+    def share(self, blobs: Collection[str | bytes]) -> None:
         """Return once a majority of keepers has these blobs. The others go on receiving them.
 
         That holds only until a keeper next collects, so call it through the `QueueTable` that names them.
+        One that is given by its contents needs no room on this disk.
         """
-        if not all(map(self.blobs.keep, names)):
+        files: dict[str, Path | bytes] = {it: self.blobs.path(it) for it in blobs if isinstance(it, str)}
+        if not all(map(self.blobs.keep, files)):
             raise NotNow("a file of the job was lost before it could be stored")
+        is_counted = True
+        for data in (each for each in blobs if isinstance(each, bytes)):
+            name = blake3(data).hexdigest()
+            is_counted &= (is_here := self._adopt_if_room(data))
+            files[name] = self.blobs.path(name) if is_here else data
         keepers = self._cluster.keeper_set.keepers
-        sends = [self._senders.submit(self._send, keeper, names) for keeper in self._peers.ordered(keepers)]
-        lacking, problems = len(keepers) // 2 + 1 - (self._index in keepers), []
+        sends = [self._senders.submit(self._send, keeper, files) for keeper in self._peers.ordered(keepers)]
+        lacking, problems = len(keepers) // 2 + 1 - (is_counted and self._index in keepers), []
+        if not is_counted:
+            problems.append(Silent(f"machine {self._index} has a full disk"))
         for send in as_completed(sends) if lacking else ():
             try:
                 send.result()
@@ -101,6 +112,16 @@ class JobFiles:
         self._get([name], plain)
         return self.blobs.path(name)
 
+    def read(self, name: str) -> bytes:
+        """A blob's contents, from here or from a keeper. It needs no room on this disk."""
+        if self.blobs.keep(name) and blake3(data := self.blobs.path(name).read_bytes()).hexdigest() == name:
+            return data
+        for keeper in self._peers.holders():
+            with suppress(Silent), self._peers.ask(keeper, "GET", f"blobs/{name}") as answer:
+                if blake3(data := answer.read()).hexdigest() == name:
+                    return data
+        raise NotNow(f"no keeper has a file of the job just now ({name})")
+
     def live_folder(self, run: str) -> Path:
         return self.folder / "live" / run
 
@@ -110,7 +131,7 @@ class JobFiles:
     def names_of(self, job: Job) -> set[str] | None:
         """Every blob that a job needs. None while its manifest has not been read here."""
         if job.bundle is None:
-            return {job.package} if keeps_package(job) else set()
+            return {*job.results.values(), *([job.package] if keeps_package(job) else [])}
         if (bundle := self._bundles.get(job.run)) is None:
             return None
         return {*bundle.values(), *job.results.values(), *(segment.name for segment in job.logs)}
@@ -273,19 +294,29 @@ class JobFiles:
                     download.problems.append(str(error))
         return download.problems
 
-    def _send(self, keeper: int, names: Collection[str]) -> None:
+    def _adopt_if_room(self, data: bytes) -> bool:
+        try:
+            with self.blobs.scratch() as scratch:
+                (scratch / "blob").write_bytes(data)
+                self.blobs.adopt(scratch / "blob")
+        except OSError as error:
+            if error.errno not in FULL:
+                raise
+            return False
+        return True
+
+    def _send(self, keeper: int, files: Mapping[str, Path | bytes]) -> None:
         def send(name: str) -> None:
-            path = self.blobs.path(name)
-            hash_s = path.stat().st_size / SLOWEST_HASH_BYTES_PER_S
+            hash_s = size_of(file := files[name]) / SLOWEST_HASH_BYTES_PER_S
             with self._peers.ask(keeper, "POST", f"blobs/{name}/keep", work_s=hash_s) as answer:
                 if answer.status == http.HTTPStatus.OK:
                     return
-            with self._peers.ask(keeper, "PUT", f"blobs/{name}", path, work_s=hash_s) as answer:
+            with self._peers.ask(keeper, "PUT", f"blobs/{name}", file, work_s=hash_s) as answer:
                 if answer.status != http.HTTPStatus.OK:
                     raise Silent(f"machine {keeper} answered {answer.status}")
 
         with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
-            list(pool.map(send, names))
+            list(pool.map(send, files))
 
     def _copy_logs(self, job: Job, sources: Iterable[int]) -> None:
         """Tails go together, by their steps: those of a scorer that was cut off from the run are behind."""

@@ -22,6 +22,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from turncoat.ledger.cluster import Cluster
@@ -33,7 +34,7 @@ from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.job import Job, Loss, id_of
 from turncoat.queue.table import QueueTable
 from turncoat.results.files import BUNDLE
-from turncoat.spec.frozen.index import FOLDER, read_index
+from turncoat.spec.frozen.index import FOLDER, Frozen
 from turncoat.system.files import make_folder, names_in, sync, sync_tree
 from turncoat.system.scratch import FORKS, remove_tree, written_in
 
@@ -235,10 +236,17 @@ class Outbox:
 
     def _files_of(self, job: Job, stays: list[Path]) -> Iterator[tuple[str, str]]:
         processes = [each for stay in stays for each in sorted(stay.glob("*/*")) if _is_folder(each)]
-        if processes and (frozen := read_index(self._job_files.complete_for_pages(job) / BUNDLE / FOLDER)):
+        if processes and (frozen := self._index_of(job)):
             for process in processes:
                 for name, file in frozen.outputs_among(written_in(process)):
                     yield f"/{process.name}/{name}", file
+
+    def _index_of(self, job: Job) -> Frozen | None:
+        """Not from the job's folder, for which a full disk may have no room."""
+        for path, blob in self._job_files.bundle_of(job).items() if job.bundle else ():
+            if path == f"{BUNDLE}/{FOLDER}/{blob}.json":
+                return msgspec.json.decode(self._job_files.read(blob), type=Frozen)
+        return None
 
     def _remove(self, folders: list[Path]) -> None:
         for folder in folders:

@@ -1,17 +1,19 @@
 """What a job's plug-ins wrote in its relative `outputs`, as the keepers store it.
 
 Each machine has one *pack* among the job's results: a compressed tar stream without an end, so that a later
-hand-over only appends. The job's code chose every name there, so no link is followed.
+hand-over only appends. It is made in memory, since the outputs may have filled the disk. The job's code chose
+every name there, so no link is followed.
 """
 
 import gzip
+import io
 import os
-import shutil
 import tarfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from turncoat.queue.errors import OUTPUTS_LACK
@@ -32,13 +34,13 @@ _LOSSES: dict[Loss, str] = {
 class Pack(NamedTuple):
     machine: int
     before: str | None  # the blob that it goes on from
-    blobs: list[str]  # its own, unless it adds nothing
+    blobs: list[bytes]  # its own contents, unless it adds nothing
     size: tuple[int, int]  # the bytes and the number of all its files
     losses: set[Loss]
 
     def added_to(self, job: Job) -> Job:
         if self.blobs:
-            results = job.results | {_name_of(self.machine): self.blobs[0]}
+            results = job.results | {_name_of(self.machine): blake3(self.blobs[0]).hexdigest()}
             job = replace(job, results=results, outputs_size=job.outputs_size | {self.machine: self.size})
         lost = {each: tuple(sorted({*job.outputs_lost.get(each, ()), self.machine})) for each in self.losses}
         return replace(job, outputs_lost=job.outputs_lost | lost)
@@ -67,10 +69,9 @@ def pack(job_files: JobFiles, job: Job, machine: int, files: list[tuple[str, str
     before, losses = job.results.get(_name_of(machine)), set[Loss]()
     beyond = beyond_limit(job, machine, files)
     size, count = first = job.outputs_size.get(machine, (0, 0))
-    with job_files.blobs.scratch() as scratch:
-        if before:
-            shutil.copyfile(job_files.need(before), scratch / OUTPUTS)
-        with gzip.GzipFile(scratch / OUTPUTS, "ab", compresslevel=1, mtime=0) as archive:
+    with io.BytesIO(job_files.read(before) if before and files else b"") as packed:
+        packed.seek(0, os.SEEK_END)
+        with gzip.GzipFile(fileobj=packed, mode="wb", compresslevel=1, mtime=0) as archive:
             for name, file in files:
                 if file in beyond:
                     losses.add("cut")
@@ -84,7 +85,7 @@ def pack(job_files: JobFiles, job: Job, machine: int, files: list[tuple[str, str
                 member.size = len(data)
                 archive.writelines([member.tobuf(), data, bytes(-len(data) % tarfile.BLOCKSIZE)])
                 size, count = size + len(data), count + 1
-        blobs = [job_files.blobs.adopt(scratch / OUTPUTS)] if (size, count) != first else []
+        blobs = [packed.getvalue()] if (size, count) != first else []
     return Pack(machine, before, blobs, (size, count), losses)
 
 

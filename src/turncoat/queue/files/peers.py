@@ -1,6 +1,7 @@
 """Requests from one node to the others. A node that just failed to answer is asked last."""
 
 import http.client
+import io
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -25,6 +26,10 @@ class Silent(Exception):
 
 class Stuck(Silent):
     """A file did not get through."""
+
+
+def size_of(file: Path | bytes) -> int:
+    return len(file) if isinstance(file, bytes) else file.stat().st_size
 
 
 class Peers:
@@ -70,7 +75,7 @@ class Peers:
         machine: int,
         method: str,
         path: str,
-        file: Path | None = None,
+        file: Path | bytes | None = None,
         span: range | None = None,
         work_s: float = 0.0,
         data: bytes | None = None,
@@ -87,8 +92,8 @@ class Peers:
             if file is None:
                 link.request(method, f"/peer/{path}", data, headers)
             else:
-                with file.open("rb") as body:
-                    length = {"Content-Length": str(file.stat().st_size)}
+                with io.BytesIO(file) if isinstance(file, bytes) else file.open("rb") as body:
+                    length = {"Content-Length": str(size_of(file))}
                     link.request(method, f"/peer/{path}", body, headers | length)
             answer = link.getresponse()
             if answer.status >= http.HTTPStatus.BAD_REQUEST and answer.status != http.HTTPStatus.NOT_FOUND:

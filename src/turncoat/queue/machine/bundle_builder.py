@@ -26,7 +26,7 @@ from turncoat.bundle.bundle import (
     with_encoding,
 )
 from turncoat.bundle.identity import shown
-from turncoat.bundle.watching import FIRST_OUTPUTS, UPLOADED, Watcher
+from turncoat.bundle.watching import COPIES, FIRST_OUTPUTS, UPLOADED, Watcher
 from turncoat.faults.script import check_faults, reaches_other_runs
 from turncoat.launch.sandboxes import knowing
 from turncoat.ledger.trust.signing import secret_of_job
@@ -42,12 +42,12 @@ from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.boundary import SCRATCH
-from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen
+from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, read_index
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
 from turncoat.spec.shadowed import LOCAL_KEYS
 from turncoat.system.sandbox import Sandbox
-from turncoat.system.scratch import remove_tree
+from turncoat.system.scratch import remove_tree, written_in
 from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.draws import turns_of
 from turncoat.training.data.sources import fetch_examples
@@ -101,7 +101,10 @@ class BundleBuilder:
         ]
 
     def prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
-        """Build a job's bundle somewhere in `scratch`, as the release that took the job would have."""
+        """Build a job's bundle somewhere in `scratch`, as the release that took the job would have.
+
+        Its plug-ins' outputs are then in `SCRATCH` there, also if it fails.
+        """
         if job.edition > EDITION:
             raise SpecError("", "A later release took this job. Upgrade every machine, and submit it again.")
         try:
@@ -116,6 +119,11 @@ class BundleBuilder:
         base = scratch / "files"
         submission, at = unpack(package, base), int(job.id) - int(job.submission)
         spec = _as_submitted(submission.specs[at], base, job.edition)
+        with _keeping_outputs(spec, base, scratch):
+            return self._build(job, spec, submission.trial_of(at), at, base, secret)
+
+    def _build(self, job: Job, spec: Spec, trial: Trial | None, at: int, base: Path, secret: bytes) -> Path:
+        scratch = base.parent
         is_checked = (base / CHECKED_FILE).exists()
         whole = job.whole_by_default or spec.defense.name == "geometric_median"  # which was so in 0.2.0
         durable = False  # only the files that become new blobs are synced
@@ -143,16 +151,13 @@ class BundleBuilder:
         then = msgspec.json.decode((base / CHECKED_FILE).read_bytes())[at] if is_checked else ""
         if then and then != read_manifest(bundle)[0].examples:
             self._call(NOBODY, job.plugins, sandbox, check_examples, spec, base, bundle, then)
-        if (spec.model.file or spec.loss.file) and (trial := submission.trial_of(at)):
+        if (spec.model.file or spec.loss.file) and trial:
             self._call(NOBODY, job.plugins, sandbox, check_trial, as_of(job.edition, spec), base, trial)
         # A manifest names its files by hash, and the nodes would hand over any job's.
         if job.plugins and (problem := next(bundle_problems(bundle, *read_manifest(bundle)), None)):
             raise PluginError(f"The job's files were changed as it was prepared: {problem}.")
         if plugin_files(spec) and not plugin_files(read_manifest(bundle)[0].spec):  # it would get no relay
             raise PluginError("The job's manifest was changed as it was prepared: it names no plug-in.")
-        remove_tree(scratch / SCRATCH)  # of the trials, whose place the job's first outputs take
-        with suppress(FileNotFoundError):
-            (scratch / FIRST_OUTPUTS).rename(scratch / SCRATCH)
         return bundle
 
     def _call(
@@ -174,6 +179,30 @@ class BundleBuilder:
                 if sandbox and sandbox.hung:  # the job may only lack a file there
                     raise NotNow(f"{min(sandbox.hung)} does not answer on this machine: {error}") from error
                 raise
+
+
+@contextmanager
+def _keeping_outputs(spec: Spec, base: Path, scratch: Path) -> Iterator[None]:
+    """Those of trials count only if the block fails, since they may then tell why."""
+    uploaded = read_index(base / UPLOADED) if spec.outputs else None
+    frozen = Frozen(folder=uploaded.folder if uploaded else str(base.resolve()))
+    frozen.outputs = [*map(frozen.place_of, spec.outputs)]
+    try:
+        yield
+    except Exception:
+        with suppress(OSError):  # which must not hide the cause
+            remove_tree(scratch / FIRST_OUTPUTS)
+            copies = [*base.glob(f"{COPIES}/*"), *scratch.glob(f"{SCRATCH}/*")]
+            for copy in (each for each in copies if each.resolve().is_relative_to(scratch.resolve())):
+                for name, file in frozen.outputs_among(written_in(copy)):
+                    kept = scratch / FIRST_OUTPUTS / f"prepare-{copy.name}" / name
+                    kept.parent.mkdir(parents=True, exist_ok=True)
+                    Path(file).rename(kept)
+        raise
+    finally:
+        remove_tree(scratch / SCRATCH)
+        with suppress(FileNotFoundError):
+            (scratch / FIRST_OUTPUTS).rename(scratch / SCRATCH)
 
 
 def _knowing(sandbox: Sandbox | None, specs: list[Spec], base: Path) -> Sandbox | None:

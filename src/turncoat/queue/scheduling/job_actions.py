@@ -113,13 +113,13 @@ class JobActions:
                 may_pass = isinstance(error, Crashed | OSError) and not isinstance(error, Hung)
                 if may_pass and self._crashes[job.id] < PREPARE_TRIES:
                     raise NotNow(str(error)) from error
+                self._store_without_bundle(job, self._pack_in(scratch, job))
                 while current := self._unprepared(job):
                     self._table.end(current, "failed", str(error))
                 return
             manifest, genesis = read_manifest(bundle)
             names = {self._job_files.blobs.adopt(file) for file in bundle.rglob("*") if file.is_file()}
-            written = sorted(written_in(scratch / SCRATCH).items()) if job.has_outputs else []
-            pack = outputs.pack(self._job_files, job, self._index, written)
+            pack = self._pack_in(scratch, job)
         with self._ledger(job) as ledger:
             try:
                 ledger.create(genesis, manifest.spec.storage)
@@ -133,13 +133,14 @@ class JobActions:
             packed = pack.added_to(current)
             self._table.name_blobs(
                 current,
-                partial(self._job_files.share, names.union(pack.blobs)),
+                partial(self._job_files.share, [*names, *pack.blobs]),
                 results=packed.results,
                 outputs_size=packed.outputs_size,
                 outputs_lost=packed.outputs_lost,
                 bundle=genesis.hex(),
                 keyed_under=name_of_secret(self._cluster),
             )
+        self._store_without_bundle(job, pack)
 
     def rekey(self, job: Job) -> None:
         """Make a job that was prepared before a rotation, and has never started, a run of the new secret."""
@@ -274,14 +275,14 @@ class JobActions:
     def finish(self, job: Job) -> None:
         """Make sure that the run commits no more. Once it is scored, store its results and close the job."""
         if job.bundle is None:
-            self._close(job)
+            self._close(job, reason=outputs.with_lack(job.reason, job))
             return
         folder = self._job_files.live_folder(job.run)
         folder.mkdir(parents=True, exist_ok=True)
         write_ending(job, folder)
         step = self._end_run(job)
         if job.started is None:
-            self._close(job)
+            self._close(job, reason=outputs.with_lack(job.reason, job))
             return
         scorer = self.score(job)
         scorer.is_told = True
@@ -308,6 +309,21 @@ class JobActions:
     def _manifest(self, job: Job) -> Manifest:
         assert job.bundle is not None
         return msgspec.json.decode(self._job_files.need(job.bundle).read_bytes(), type=Manifest)
+
+    def _pack_in(self, scratch: Path, job: Job) -> outputs.Pack:
+        written = sorted(written_in(scratch / SCRATCH).items()) if job.has_outputs else []
+        return outputs.pack(self._job_files, job, self._index, written)
+
+    def _store_without_bundle(self, job: Job, pack: outputs.Pack) -> None:
+        """If its preparation has failed, or it was cancelled meanwhile."""
+
+        def change(now: Job) -> Job | None:
+            takes_it = now.bundle is None and now.phase != "deleting" and pack.follows(now)
+            return new if takes_it and (new := pack.added_to(now)) != now else None
+
+        if job.has_outputs:
+            share = partial(self._job_files.share, pack.blobs) if pack.blobs else None
+            self._table.amend(job.id, change, share)
 
     def _unprepared(self, job: Job) -> Job | None:
         """The job as it is now, if it still waits for the bundle of this run."""

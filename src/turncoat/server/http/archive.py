@@ -2,6 +2,7 @@
 
 The results are taken before the steps, so the store never has fewer steps than they speak of. The
 steps go from the keepers straight to the client. They and the files are held against their hashes on the way.
+A job that ended without a run has only what its plug-ins wrote as it was prepared.
 """
 
 import asyncio
@@ -9,7 +10,7 @@ import logging
 import tarfile
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import filterfalse
+from itertools import chain, filterfalse
 from pathlib import Path
 
 import msgspec
@@ -34,6 +35,7 @@ log = logging.getLogger(__name__)
 
 MAX_AT_ONCE = 16  # from one node
 GATHER_S = 1.0  # for which small files are gathered into one batch
+END = bytes(2 * tarfile.BLOCKSIZE)
 
 routes = web.RouteTableDef()
 
@@ -44,11 +46,15 @@ async def send_archive(request: web.Request) -> web.StreamResponse:
     job = context.job(request.match_info["id"])
     if job.phase == "closing":
         raise NotNow(f"job {job.id}'s {BEING_STORED}")
-    folder = await run_folder(request, job.id)
+    has_only_outputs = job.results and not job.live and (job.bundle is None or job.started is None)
+    folder = None if has_only_outputs else await run_folder(request, job.id)
     if context.archives >= MAX_AT_ONCE:
         raise NotNow(f"it is sending {MAX_AT_ONCE} runs already, which is its limit")
     context.archives += 1
     try:
+        if folder is None:
+            packs = await asyncio.to_thread(list, map(context.job_files.need, job.results.values()))
+            return await _send(request, chain(_outputs(job, packs), [END]))
         await asyncio.to_thread(context.job_files.complete, job)
         bundle, step = context.job_files.bundle_of(job), context.view_now(job).step
         return await _send(request, _archive(job, step, folder, bundle, context.history(job.id)))
@@ -81,16 +87,21 @@ def _archive(
         yield from _member(Path(name), len(data), [data])
     for name, blob in sorted(bundle.items()):
         yield from _member(Path(name), (folder / name).stat().st_size, _read(folder / name, blob))
-    if not job.live and (lack := outputs.lack_of(job)):
-        yield from _member(Path(LACK_FILE), len(lack) + 1, [f"{lack}\n".encode()])
-    for name in () if job.live else filter(outputs.is_pack, job.results):
-        for path, data in outputs.files_in(folder / name):
-            yield from _member(path, len(data), [data])
+    if not job.live:
+        yield from _outputs(job, [folder / name for name in filter(outputs.is_pack, job.results)])
     manifest, genesis = read_manifest(folder / BUNDLE)
     store = store_folder(Path("machines", "0"), manifest.run)
     for path, stored in copied_files(history, genesis, manifest.spec.storage, store):
         yield from _member(path, len(stored), [stored])
-    yield bytes(2 * tarfile.BLOCKSIZE)
+    yield END
+
+
+def _outputs(job: Job, packs: Iterable[Path]) -> Iterator[Buffer]:
+    if lack := outputs.lack_of(job):
+        yield from _member(Path(LACK_FILE), len(lack) + 1, [f"{lack}\n".encode()])
+    for pack in packs:
+        for path, data in outputs.files_in(pack):
+            yield from _member(path, len(data), [data])
 
 
 def _results(job: Job, step: int, folder: Path) -> dict[str, bytes]:
