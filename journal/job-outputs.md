@@ -34,11 +34,22 @@ Only a scorer that runs a plug-in registers a stay, or each lost scheduler would
 ## Costs
 
 - Two changes of the job in etcd for each stay, only for jobs with relative `outputs`. A job's machines compete for them.
-- Each hand-over sends the machine's whole pack again, up to 256 MiB.
+- Each hand-over sends the machine's whole pack again, up to 256 MiB, and [holds it in memory](bugs/outputs-wait-on-a-full-disk.md).
 - A closed job's reason and results can change once more, when a machine returns.
 - A node that is told to stop takes up to 25 s to hand over, and then syncs what is left.
 - A job's end waits up to 15 s for a machine that has just gone, and 300 s without progress for one that works.
 - The job's record has four more fields, and `/peer/outputs` is gone. Packs of 0.8.0 are still read.
+
+## Pauses and borrowed machines
+
+Both were tried once on real nodes, on saturated cores, with `late = "wait"`. A worker's plug-in noted each input in three logs: one that it closed, one that stayed open, and a gzip one.
+
+| Job | Inputs committed | Missing in any log |
+| --- | --- | --- |
+| On three machines, resumed twice, and cancelled in its third pause | 3,624 | 0 |
+| Borrowed a fourth machine, gave it back since it ran no faster, and went on for 170 steps | 4,400 | 0 |
+
+An earlier run with pauses lost nothing in the plain logs, and showed [a fault in the gzip one](bugs/compressed-log-arrives-empty.md).
 
 ## Left
 

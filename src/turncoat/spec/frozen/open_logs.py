@@ -23,6 +23,7 @@ GZIP_HEADER = gzip.compress(b"", mtime=0)[:10]
 MOST_HELD_BYTES = 16 << 20
 FILE_TYPE = io.IOBase.__mro__[1]  # which all have, and whose test runs no code of theirs
 
+_fflush = ctypes.CDLL(None).fflush  # later it would count as a plug-in's use of native code
 _files: WeakSet[Any] = WeakSet()
 _unsearched: WeakSet[Any] = WeakSet()  # binary ones, which something else may write to
 _wrappers: WeakSet[Any] = WeakSet()
@@ -79,7 +80,7 @@ def note_written_files() -> None:
 
     for module in OPENERS.keys() & sys.modules.keys():
         vars(sys.modules[module])[OPENERS[module]] = partial(noting)  # which binds to no instance
-    _native_flushes.append(partial(ctypes.CDLL(None).fflush, None))
+    _native_flushes.append(partial(_fflush, None))
 
 
 def flush_written_files() -> None:
