@@ -149,7 +149,7 @@ class Case:
         for worker in () if self.escalated else self.draw.spot + self.draw.outliers:
             self._question(worker)
         self._malformed = subjects = {subject.worker: subject for subject in malformed}
-        chosen = shuffled(subjects, self.draw.seed, "malformed")[:MALFORMED_CHECKS]
+        chosen = shuffled(subjects, self.draw.seed, "malformed")[:MALFORMED_CHECKS] if subjects else []
         self.examine(subjects[worker] for worker in chosen)
         return self.draw
 

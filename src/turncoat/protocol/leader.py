@@ -249,13 +249,13 @@ class Leader:
                 self._case.check_divergence(input_deadline.malformed, input_deadline.withheld)
         except Ending as error:
             self._end(Status("diverged" if isinstance(error, Diverged) else "failed", str(error)))
-        self._advance()
+        self._advance(looks_ahead=not isinstance(message, Heard | Recomputed | Report))
 
     def _takes_quickly(self, machine: int, arrived: Arrived) -> bool:
         """Among many hosts, a report that leaves others awaited is only noted. A tick does the rest."""
         assert self._begin
         is_usual = arrived.attempt == self._begin.attempt and not (arrived.malformed or arrived.withheld)
-        if not (is_usual and arrived.step > self._head and survey_s(len(self._begin.members), self._timing)):
+        if not (is_usual and arrived.step > self._head and len(self._begin.members) > FEW):
             return False
         if not self._on_arrived(machine, arrived).awaits_more:
             self._advance()
@@ -413,7 +413,8 @@ class Leader:
         self._tell_members(Preview.of(ticket, step, shown.workers))
         self._sender.send_ahead(self._begin, ticket, step, shown)
 
-    def _advance(self) -> None:
+    def _advance(self, looks_ahead: bool = True) -> None:
+        """What is said about a seal brings no later step nearer to its own."""
         case, input_deadline = self._open_case(), self._input_deadline()
         if self._is_ending or case is None or input_deadline is None:
             return
@@ -423,7 +424,8 @@ class Leader:
             self._leader_seal = self._close(case, input_deadline)
         self._audit(case)
         self._judge(case, input_deadline)
-        self._look_ahead()
+        if looks_ahead:
+            self._look_ahead()
 
     def _judge(self, case: Case, input_deadline: InputDeadline) -> None:
         leader_seal = self._leader_seal

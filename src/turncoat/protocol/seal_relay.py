@@ -56,7 +56,9 @@ class SealSender:
             return seal
         (ticket, step, shown), self._shown = self._shown, None
         entries, added = seal.entries, list[Alike]()
-        rest = entries.at(np.flatnonzero(np.isin(entries.workers, shown.workers, invert=True, kind="table")))
+        is_new = np.ones(self._setting.spec.workers, np.bool_)
+        is_new[shown.workers] = False
+        rest = entries.at(np.flatnonzero(is_new[entries.workers]))
         if (ticket.attempt, step) != (seal.ticket.attempt, seal.step) or len(shown) + len(rest) != len(
             entries
         ):
