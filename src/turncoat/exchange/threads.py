@@ -36,14 +36,18 @@ class Inbox:
 
     def post(self, call: Callable[..., object], *args: Any) -> None:
         self._calls.append((call, args))
-        self._schedule()
+        self.wake()
 
     def post_first(self, call: Callable[..., object], *args: Any) -> None:
         """Ahead of all that `post` has left."""
         self._first.append((call, args))
-        self._schedule()
+        self.wake()
 
-    def _schedule(self) -> None:
+    def leave(self, call: Callable[..., object], *args: Any) -> None:
+        """In its turn, but it wakes nobody. It waits for the next `post`, `wake` or `catch_up`."""
+        self._calls.append((call, args))
+
+    def wake(self) -> None:
         if not self._scheduled:
             self._scheduled = True
             self._loop.call_soon_threadsafe(self._drain)
@@ -53,6 +57,11 @@ class Inbox:
         answer: queue.SimpleQueue[T] = queue.SimpleQueue()
         self.post(lambda: answer.put(call(*args)))
         return answer.get()
+
+    def catch_up(self) -> None:
+        """On the loop's thread: make the calls that were left, unless it is about to anyway."""
+        if not self._scheduled:
+            self._drain()
 
     def _drain(self) -> None:
         self._scheduled = False

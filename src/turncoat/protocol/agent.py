@@ -183,12 +183,15 @@ class Agent:
         if self.host.begin and self.host.begin.attempt == attempt:
             self._broken = attempt
 
+    def on_ping(self, machine: int, ping: Ping, came_at: float) -> None:
+        self._contacts.on_ping(machine, ping, came_at)
+        self._see_epoch(ping.epoch)
+
     def on_message(self, machine: int, message: Message) -> None:
         host = self.host
         match message:
             case Ping():
-                self._contacts.on_ping(machine, message, self._ports.now())
-                self._see_epoch(message.epoch)
+                self.on_ping(machine, message, self._ports.now())
             case Arrived() | Report() if self.leader:  # these are most of the rest
                 self.leader.on_message(machine, message)
             case Probe():

@@ -11,6 +11,7 @@ from turncoat.host.ports.workers import WorkerPorts
 from turncoat.protocol.messages import (
     Arrived,
     Message,
+    Ping,
     Probe,
     ToLeader,
     Vitals,
@@ -54,7 +55,14 @@ class NetworkPorts(WorkerPorts, ABC):
                 self._timeline.note(f"sends {type(message).__name__}")
 
     def on_control(self, machine: int, header: bytes) -> None:
-        self._inbox.post(self._on_message, machine, _messages.decode(header))
+        if isinstance(message := _messages.decode(header), Ping):  # only ticks and later messages read it
+            self._inbox.leave(self._on_ping, machine, message, self.now())
+        else:
+            self._inbox.post(self._on_message, machine, message)
+
+    def _on_ping(self, machine: int, ping: Ping, came_at: float) -> None:
+        """If it has waited for longer than a tick, this host stood still, and newer ones may be behind it."""
+        self.agent.on_ping(machine, ping, max(came_at, self.now() - self.timing.tick_s))
 
     def on_link(self, machine: int, up: bool) -> None:
         self._timeline.note("gains a link" if up else "loses a link", machine)
