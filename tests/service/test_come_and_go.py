@@ -170,9 +170,9 @@ def test_machines_come_and_go_under_a_job_that_keeps_its_bits(tmp_path):
         goes_on([3])
         joined = {port: join(port) for port in reserve_ports(2)}
         ports = eventually(lambda: len(found := up()) == 6 and found)
-        # The ports of `--join` are the operator's to keep free, and other tests' clusters look for some.
+        # Other tests' clusters look for ports, and `up` claims neither those of `--join` nor any while down.
         claims = nodes.enter_context(closing(Claims()))
-        eventually(lambda: claims.take(port_claim(port + FIXED_PORTS) for port in joined))
+        eventually(lambda: claims.take(port_claim(port + FIXED_PORTS) for port in ports.values()))
 
         assert "replace-keeper" in lab.on("machine", "remove", "1", code=2)
         assert "no machine 6" in lab.on("machine", "remove", "6", code=1)
