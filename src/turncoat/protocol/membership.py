@@ -234,6 +234,8 @@ class Membership:
 
     def is_useless(self) -> bool:
         """Whether workers have been too few for a while, and another leader might find more."""
+        if self._outages.is_own_link_flapping and self._contacts.is_ready():
+            return True
         now, absent = self._ports.now(), self._absent(self.members)
         if not absent or self.has_enough_workers() or not self._another_may_do_better(absent):
             self._enough_at = now

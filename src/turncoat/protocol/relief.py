@@ -35,7 +35,7 @@ SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05
 HUNG_SYNC_S = 1.5  # its workers then wait for their logs, and no seal may come to show them late
 FULL, SPARE = 0.9, 0.8  # shares of their time for which a crowded machine's cores are busy, and the others'
 CHANGE_STEPS, LEAST_CHANGE_S = 2.0, 0.4  # that it costs to take work off a machine and to give it back
-LEAST_TOLL = 0.05  # of the time that it shows signs, since the steps without them may have been slow too
+MOST_FOR_PROCESSORS = 1 / 8  # of the machines, or one
 CALM_REPORTS, LEAST_CALM_REPORTS = 60, 6
 RESTED_PROBATIONS = 10  # without a sign, after which a machine's past is forgotten
 SETBACK = 2  # seconds of a probation that one second of signs undoes
@@ -72,8 +72,7 @@ class _Chart:
     score_s: float = 0.0  # rises while it shows a sign, and falls at half that rate while it does not
     well_s: float = 0.0  # time without signs, less the setbacks
     times: int = 0  # that it has been found slow, without a long rest between
-    ailed_s: float = 0.0  # with signs, since it last gave up work
-    toll_s: float = 0.0  # that steps have lost in that time
+    toll_s: float = 0.0  # that steps have lost during its signs, since it last gave up work
     calm_steps_s: deque[float] = field(default_factory=lambda: deque(maxlen=CALM_REPORTS))  # without signs
     stills: deque[float] = field(default_factory=lambda: deque(maxlen=STILL_REPORTS))
 
@@ -88,7 +87,7 @@ class _Chart:
             Timing.floor_s, self._calm_s
         ):
             return True
-        return max(self.toll_s, LEAST_TOLL * self.ailed_s) >= max(LEAST_CHANGE_S, CHANGE_STEPS * self._calm_s)
+        return self.toll_s >= max(LEAST_CHANGE_S, CHANGE_STEPS * self._calm_s)
 
     @property
     def _calm_s(self) -> float:
@@ -99,9 +98,8 @@ class _Chart:
             self.calm_steps_s.append(step_s)
         elif self.calm_steps_s:
             self.toll_s += over_s * (1 - self._calm_s / step_s)
-            self.ailed_s += over_s
         if not (has_sign or self.score_s):
-            self.toll_s = self.ailed_s = 0.0
+            self.toll_s = 0.0
 
 
 class Relief:
@@ -191,7 +189,11 @@ class Relief:
         chart.is_ailing = sign.holds_up if sign else not before and self._trials.is_in_doubt(machine)
         if wait_s and step_s:
             chart.on_step(wait_s, vitals.over_s, sign is not None)
-        if sign and sign.part == "processor" and wait_s and not chart.is_worth_a_change:
+        others = sum(
+            s.part == "processor" and s.taken != "nothing" for s in self.slow if s.machine != machine
+        )
+        may_go = chart.is_worth_a_change and others < max(1, MOST_FOR_PROCESSORS * len(self._charts))
+        if sign and sign.part == "processor" and wait_s and not may_go:
             self._on_sign(machine, chart, sign._replace(holds_up=False), vitals.over_s)
         elif sign:
             self._on_sign(machine, chart, sign, vitals.over_s)
@@ -299,7 +301,7 @@ class Relief:
             chart.slow, chart.well_s = Slow(machine, sign.part, taken, sign.detail), 0.0
             chart.times += not before
             if taken != "nothing":
-                chart.toll_s = chart.ailed_s = 0.0
+                chart.toll_s = 0.0
 
     def _on_no_sign(self, chart: _Chart, over_s: float) -> None:
         timing = self._timing
