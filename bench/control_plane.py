@@ -32,7 +32,7 @@ from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.lead import Lead, Status
-from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
+from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket, Waited
 from turncoat.protocol.ports import Built, Ports, Readings, Setting, Version
 from turncoat.protocol.record import ChainState, Outcome
 from turncoat.protocol.statements import NOTHING, Signed, Statement
@@ -135,6 +135,9 @@ class Machine:
 
     def gauges(self) -> Readings:
         return Readings(0.5, SYNC_S)
+
+    def take_waits(self) -> Waited:
+        return Waited()
 
     def take_segments(self) -> dict[int, tuple[int, int]]:
         return {}

@@ -16,13 +16,13 @@ from tests.simulation.ledger_calls import LedgerCalls
 from tests.simulation.network import BULK, CONTROL, Lane
 from tests.simulation.stepping import Mesh, Stepping, Threads
 from tests.simulation.workers import Request, Workers
-from turncoat.exchange.mailbox import Part
+from turncoat.exchange.mailbox import Mailbox, Part
 from turncoat.host.aggregation.runner import Runner
 from turncoat.host.services import Services
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.entries import contents_of
 from turncoat.protocol.host_seal import HostSeal
-from turncoat.protocol.messages import Message, Ping, Probe, Trial, Vitals
+from turncoat.protocol.messages import Message, Ping, Probe, Vitals
 from turncoat.protocol.placement import linked_machines
 from turncoat.protocol.ports import Readings
 from turncoat.protocol.statements import NOTHING
@@ -57,6 +57,8 @@ class Node:
         self._lent, self._borrowers = {}, {}  # by ticket and worker
         self._handouts, self._handed_out = {}, {}  # by ticket, and those of the seal that is being checked
         self.runner = self._new_runner()
+        self.runner.mailbox = Mailbox(self.now)
+        self.take_waits = self.runner.mailbox.take_waits
 
         self.agent = Agent(setting, scenario.timing, self, machine, random.getrandbits(56))
         self.process.later(random.uniform(0.05, 0.4), self.agent.on_workers_started)
@@ -137,12 +139,13 @@ class Node:
 
     def on_control(self, machine, data):
         message = _messages.decode(data)
-        if type(message) not in (Ping, Probe, Trial, Vitals):
+        if type(message) not in (Ping, Probe, Vitals):
             self._world.on_message(machine, self, message)
         self.agent.on_message(machine, message)
 
     def on_link(self, machine, up):
         self._world.log(self.machine, "link to", machine, "up" if up else "down")
+        self.runner.mailbox.on_link(machine)
         self.agent.on_link(machine, up)
 
     def on_bulk(self, machine, frame):

@@ -48,8 +48,7 @@ class HastyTiming(OddTiming):
     """Work is taken off a slow machine and given back within a short run."""
 
     vitals_s = 0.1
-    slow_s = 0.15
-    hopeless_s = 0.3
+    change_s = 0.1
     probation_s = absence_s = 1.0
     most_probation_s = 4.0
 

@@ -59,10 +59,10 @@ class Watched:
 @pytest.mark.parametrize(
     ("kind", "part"), [("cap_link", "link"), ("throttle", "processor"), ("crowd", "processor")]
 )
-def test_a_slow_machine_loses_its_stripes_then_its_workers_and_gets_them_back_once(kind, part, aim):
+def test_a_slow_machine_loses_its_workers_and_gets_them_back_once(kind, part, aim):
     run = Watched(38, [Fault(kind, FAULT_STEP, "Seal", 0, 20.0, aim)], seed=len(kind + str(aim)))
     ((struck_at, machine),) = run.struck
-    assert run.story == [[], [(machine, part, "stripes")], [(machine, part, "workers")], []]
+    assert run.story == [[], [(machine, part, "workers")], []]
     assert run.speed(struck_at + 6, struck_at + 20) > 0.8
     assert run.admitted > 0.95 and run.world.records[-1].left_out == []
     assert machine in run.world.nodes[machine].agent.host.begin.placement

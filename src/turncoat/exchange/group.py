@@ -302,7 +302,8 @@ class Group:
         return plan
 
     def _header(self, call: int, parts: Sequence[Array], shape: tuple[int, ...], purpose: str) -> bytes:
-        part = Part(self._ticket, call, parts[0].dtype.str, shape, purpose, checksum_of(parts))
+        dtype = parts[0].dtype.str
+        part = Part(self._ticket, call, dtype, shape, purpose, checksum_of(parts), self._mailbox.now())
         return msgspec.msgpack.encode(part)
 
     def _send_array(self, rank: int, call: int, array: Array) -> None:

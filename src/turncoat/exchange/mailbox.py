@@ -3,8 +3,8 @@
 import math
 import threading
 import time
-from collections import defaultdict
-from collections.abc import Collection
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
@@ -15,8 +15,9 @@ from turncoat.defenses.pieces import Array
 from turncoat.exchange.balance import DECIDED_DIFFERENTLY, miscomputed
 from turncoat.exchange.last_sent import LastSent
 from turncoat.exchange.round_times import RoundTime, RoundTimes
+from turncoat.exchange.waits import Waits
 from turncoat.ledger.network.parcels import checksum_of
-from turncoat.protocol.messages import Ticket
+from turncoat.protocol.messages import Ticket, Waited
 from turncoat.system.right_of_way import lending
 
 REQUEST = "request"  # the purpose of frames that say what their members are about to do
@@ -42,6 +43,7 @@ class Part(Struct, frozen=True, tag=True, array_like=True):
     shape: tuple[int, ...]
     purpose: str  # of the call. Members who differ in it would otherwise wait for each other
     checksum: int  # of the arrays that were joined
+    sent_at: float = 0.0  # by the sender's `Mailbox.now`
 
 
 @dataclass
@@ -53,6 +55,8 @@ class _Box:
     odd_from: float = math.inf  # the first call for which members have named different purposes
     missing: set[tuple[int, int]] = field(default_factory=set)  # for the call that is waiting
     may_miss: int = 0
+    call: int | None = None  # that one. Before the first, the host waits for its workers
+    heard: Counter[int] = field(default_factory=Counter)  # machines, by call
     last: int | None = None  # the machine that it has heard last
 
     def note(self, call: int, purpose: str) -> None:
@@ -65,15 +69,17 @@ class _Box:
 
 
 class Mailbox:
-    def __init__(self) -> None:
+    def __init__(self, now: Callable[[], float] = time.monotonic) -> None:
         self._changed = threading.Condition()
         self._boxes: dict[Ticket, _Box] = defaultdict(_Box)
         self._times = RoundTimes()
+        self.now, self._waits = now, Waits(now)
         self.last_sent: LastSent | None = None  # which outlasts its ticket too
 
     def open(self, ticket: Ticket, step: int = 0) -> None:
         with self._changed:
             self._boxes[ticket].step = step
+            self._note_waits()
 
     def close(self, ticket: Ticket) -> None:
         """Abandon it, and drop what has come for earlier ones that are not open."""
@@ -81,6 +87,7 @@ class Mailbox:
             for each, box in list(self._boxes.items()):
                 if each == ticket or (each < ticket and box.step is None):
                     del self._boxes[each]
+            self._note_waits()
             self._changed.notify_all()
 
     def on_sent(self, ticket: Ticket, call: int) -> None:
@@ -91,6 +98,26 @@ class Mailbox:
     def take_times(self, step: int) -> list[RoundTime]:
         with self._changed:
             return self._times.take(step)
+
+    def on_link(self, machine: int) -> None:
+        with self._changed:
+            self._waits.forget(machine)
+
+    def take_waits(self) -> Waited:
+        with self._changed:
+            return self._waits.take()
+
+    def _note_waits(self) -> None:
+        """A call that awaits one machine, such as the one that decides for all, has no stragglers."""
+        stragglers, awaits_frames, awaits_workers = set[int](), False, False
+        for box in self._boxes.values():
+            if box.call is None:
+                awaits_workers |= box.step is not None
+            elif box.missing:
+                awaits_frames = True
+                if len(box.missing) <= box.heard[box.call]:
+                    stragglers.update(machine for _, machine in box.missing)
+        self._waits.on_change(stragglers, awaits_frames, awaits_workers)
 
     def expect(self, ticket: Ticket, call: int, machine: int, target: Array) -> None:
         """Have a frame that is not yet under way read straight into `target`."""
@@ -112,7 +139,11 @@ class Mailbox:
             box.note(part.call, part.purpose)
             was_missed = (part.call, machine) in box.missing
             box.missing.discard((part.call, machine))
-            box.last = machine if was_missed else box.last
+            box.heard[part.call] += 1
+            self._waits.on_frame(machine, part.sent_at)
+            if was_missed:
+                box.last = machine
+                self._note_waits()
             if box.odd_from < math.inf or (was_missed and len(box.missing) <= box.may_miss):
                 self._changed.notify_all()
 
@@ -127,7 +158,8 @@ class Mailbox:
             box.note(call, purpose)
             keys = [(call, machine) for machine in machines]
             box.missing, box.may_miss = set(keys) - box.arrays.keys(), max(0, len(keys) - least)
-            box.last, since = None, time.monotonic()
+            box.call, box.last, since = call, None, time.monotonic()
+            self._note_waits()
 
             def is_over() -> bool:
                 is_lost = self._boxes.get(ticket) is not box or box.is_at_odds(call, purpose)

@@ -36,7 +36,6 @@ from turncoat.protocol.messages import (
     Serve,
     Stored,
     Ticket,
-    Trial,
     Vitals,
 )
 from turncoat.protocol.pinging import FEW, Pinging, survey_s
@@ -196,8 +195,6 @@ class Agent:
                 self.leader.on_message(machine, message)
             case Probe():
                 self._monitor.on_probe(machine, message)
-            case Trial():
-                self._monitor.on_trial(message)
             case Vitals():
                 if self.leader:
                     self.leader.on_vitals(machine, message)

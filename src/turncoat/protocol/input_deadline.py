@@ -136,6 +136,11 @@ class InputDeadline:
     def reporting(self) -> Collection[int]:
         return self._latest.keys()
 
+    def awaited(self, members: Collection[int]) -> list[int]:
+        """The machines that it waits for. After a preview it waits only for the lab."""
+        latest = self._latest
+        return [] if self.previewing else [m for m in members if m not in latest or latest[m].awaited]
+
     def admissible(self, barred: Collection[int], signed: bool = True) -> EntryTable:
         return EntryTable.joined(self._tables, self._late.union(barred), signed)
 

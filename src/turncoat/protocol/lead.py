@@ -8,7 +8,7 @@ from turncoat.protocol.record import Conviction
 
 State = Literal["starting", "running", "stalled", "finished", "diverged", "failed", "stopped"]
 Part = Literal["processor", "link", "disk"]
-Taken = Literal["nothing", "stripes", "workers"]  # with its workers, a machine loses its stripes too
+Taken = Literal["nothing", "stripes", "workers"]  # only earlier releases took the stripes alone
 
 _TAKEN = {
     "nothing": "",

@@ -108,20 +108,21 @@ class Leader:
         self._has_waited = False  # for all its workers, before that
 
         now = ports.now()
-        self._progress_at = self._ticket_at = self._proposed_at = self._acked_at = now
+        self._progress_at = self._ticket_at = self._proposed_at = self._acked_at = self._noted_at = now
         self._beat_at, self._reviewed_at = now - timing.beat_s, -math.inf
         self._step_time = StepTime()
         self._quorums_s: deque[float] = deque(maxlen=5)  # unlike a step's time, without waits to top up
         self._stuck_s = timing.stuck_s
         known = host, contacts, present_at, placement, seen
         self._membership = Membership(setting, timing, ports, *known, lambda: self._step_s)
-        self._relief = self._membership.relief
+        self.relief = self._membership.relief
 
     # Time and attempts
 
     def on_tick(self) -> None:
         now = self._ports.now()
         self._membership.on_tick(now)
+        self._note_awaited(now)
         if now - self._beat_at >= self._timing.beat_s:
             self._beat(now)
         if self._ending:
@@ -150,10 +151,19 @@ class Leader:
             # A newcomer waits for the commit, or an exchange is made twice.
             self._review(admit=not busy and not (input_deadline and input_deadline.is_about_to_close(now)))
         if surveys and self._membership.is_useless():
-            self._relief.forgive()
+            self.relief.forgive()
             self._beat(now)
             self.resigned = True
         self._advance()
+
+    def _note_awaited(self, now: float) -> None:
+        """A pause of its own is not the doing of those whom it then still awaits."""
+        spell_s = now - self._noted_at
+        if self._begin and spell_s >= survey_s(len(self._begin.members), self._timing):
+            self._noted_at = now
+            if self._gatherings and spell_s < self._timing.dead_s:
+                latest = self._gatherings[max(self._gatherings)]
+                self.relief.on_awaited(latest.awaited(self._begin.boots), spell_s)
 
     def _is_finishing(self, now: float) -> bool:
         """A proposed step needs only the keepers, so the loss of a member is no reason to make it again."""
@@ -207,8 +217,8 @@ class Leader:
             self._status = Status(state, reason, lacking, convictions=found, cannot_commit=is_blocked)
         relief_s = self._timing.absence_s + RELIEF_GRACES * self._contacts.grace_s
         if now - self._progress_at > max(relief_s, SLOW_STEPS * self._step_s):
-            self._relief.forgive()
-        self._ports.beat(self.epoch, replace(self._status, slow=() if self._ending else self._relief.slow))
+            self.relief.forgive()
+        self._ports.beat(self.epoch, replace(self._status, slow=() if self._ending else self.relief.slow))
 
     def _is_warming_up(self, now: float) -> bool:
         """A run's first seal works in memory that is all new, and takes several steps' time."""
@@ -265,7 +275,7 @@ class Leader:
         self._membership.on_lineup(setting)
 
     def on_vitals(self, machine: int, vitals: Vitals) -> None:
-        self._membership.on_vitals(machine, vitals)
+        self._membership.on_vitals(machine, vitals, self._step_time.typical_s)
 
     def _dispatch(self, attempt: Attempt, machine: int, message: ToLeader | Found) -> None:
         leader_seal, case = self._leader_seal, self._case
@@ -407,7 +417,7 @@ class Leader:
 
     def _preview(self, step: int, input_deadline: InputDeadline, barred: set[int]) -> None:
         input_deadline.previewing = True
-        self._relief.on_inputs(input_deadline.halfway_s())
+        self.relief.on_inputs(input_deadline.halfway_s())
         assert self._begin
         ticket, shown = self._next_ticket(), input_deadline.admissible(barred, signed=False)
         self._tell_members(Preview.of(ticket, step, shown.workers))
@@ -536,7 +546,7 @@ class Leader:
     def _first_seal(self, case: Case, input_deadline: InputDeadline) -> LeaderSeal:
         self._quorums_s.append(input_deadline.took_s)
         if not input_deadline.previewing:
-            self._relief.on_inputs(input_deadline.halfway_s())
+            self.relief.on_inputs(input_deadline.halfway_s())
         return self._seal(case, input_deadline)
 
     def _seal(self, case: Case, input_deadline: InputDeadline) -> LeaderSeal:

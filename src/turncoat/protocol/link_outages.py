@@ -16,7 +16,6 @@ from turncoat.protocol.timing import Timing
 OUTAGES, WINDOW_S = 3, 60.0  # and as many more for each that a third of the others had
 OVER_S = 0.15  # in touch, before an outage is over
 SETTLING_S = 2.0  # after a silence with another cause, in which hosts may still disagree on who is heard
-OWN_WINDOW_S = 10.0  # in which a second outage of the leader's own link is one too many
 LOOKS_BACK = 10  # at pauses before an outage shows
 
 
@@ -47,8 +46,7 @@ class LinkOutages:
         self._timing, self._contacts = timing, contacts
         self._links: dict[int, _Link] = defaultdict(_Link)
         self._members: Collection[int] = ()
-        self._looked_at = self._own_fault_at = -math.inf
-        self.is_own_link_flapping = False
+        self._looked_at = -math.inf
 
     def is_due(self, now: float) -> bool:
         return now - self._looked_at >= self._timing.ping_s
@@ -59,11 +57,6 @@ class LinkOutages:
         self._members, self._looked_at = members, now
         missing = contacts.out_of_touch(now)
         is_own_fault = 2 * len(missing) >= len(pings)
-        if is_own_fault and missing:
-            self.is_own_link_flapping |= OVER_S < now - self._own_fault_at < OWN_WINDOW_S
-            self._own_fault_at = now
-        elif now - self._own_fault_at > OWN_WINDOW_S:
-            self.is_own_link_flapping = False
         if left := set(before).difference(members):
             missing |= left & contacts.conflicts(set(before) - missing).keys()
         benched = benched & pings.keys()  # the leader before may have benched one that has gone

@@ -1,4 +1,4 @@
-"""The leader's choice of who takes part in an attempt, with which stripes and which workers.
+"""The leader's choice of who takes part in an attempt, and with which workers.
 
 A fault changes that at once. Any other change waits while steps go on: until the hosts stand by for the
 workers who are to move, and then until the steps that are sealed have been committed. Machines that a
@@ -15,7 +15,7 @@ from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.host import Host
 from turncoat.protocol.lead import Lead
 from turncoat.protocol.link_outages import LinkOutages
-from turncoat.protocol.messages import Attempt, Begin, Trial, Vitals
+from turncoat.protocol.messages import Attempt, Begin, Vitals
 from turncoat.protocol.moves import Moves
 from turncoat.protocol.placement import assign_stripes, place_workers, working_machines
 from turncoat.protocol.ports import Ports, Setting
@@ -48,7 +48,7 @@ class Membership:
         self._placement = placement  # of the workers, under the leader before
         self._epoch = seen.epoch + 1
         self.begin: Begin | None = None
-        self.relief = Relief(setting, timing, seen.status.slow, ports.now())
+        self.relief = Relief(setting, timing, contacts.machine, seen.status.slow, ports.now())
         self.moves = Moves(timing, contacts.pings)
         self.preparations = Preparations(timing, ports)
         self._homed: Setting  # which the workers' homes follow. After a change, the one before for a while
@@ -61,7 +61,6 @@ class Membership:
         self._recalled: set[int] = set()  # likewise, machines that were relieved and are needed
         self._planned: dict[tuple[frozenset[int], ...], Movers] = {}  # since the last commit
         self._outages = LinkOutages(timing, contacts)
-        self._spared: set[int] = set()  # the members whose stripes this attempt has taken
         self._enough_at = self._committed_at = ports.now()
         self._keepers_serve_until = -math.inf  # a replay
 
@@ -93,7 +92,7 @@ class Membership:
         return self._connected(admit, keep, self._benched - lingering | unprepared | self._joiners)
 
     def needs_attempt(self, boots: Boots, may_move: bool) -> bool:
-        """Whether the members are not these, one has lost a message, or stripes or workers are to move."""
+        """Whether the members are not these, one has lost a message, or workers are to move."""
         begin, pings = self.begin, self._contacts.pings
         if begin is None or boots != self.members or any(pings[m].broken == begin.attempt for m in boots):
             return True
@@ -101,7 +100,7 @@ class Membership:
             return False
         if self._may_rehome(boots) and self._movers(boots):
             return True
-        return self._spared != self._sparing(boots) or not self._gone(boots).isdisjoint(self._running)
+        return not self._gone(boots).isdisjoint(self._running)
 
     def on_lineup(self, setting: Setting) -> None:
         now, machines, homed = self._ports.now(), working_machines(setting), self._homed
@@ -179,9 +178,6 @@ class Membership:
     def _unfit_to_send(self) -> set[int]:
         return {slow.machine for slow in self.relief.slow if slow.part != "processor"}
 
-    def _sparing(self, boots: Boots) -> set[int]:
-        return {slow.machine for slow in self.relief.slow if slow.taken != "nothing"} & boots.keys()
-
     def start(self, boots: Boots, step: int, record_hash: bytes, topped_up: int) -> None:
         """Begin an attempt on top of this step, and tell all who are heard."""
         attempt = Attempt(self._epoch, self.begin.attempt.number + 1 if self.begin else 1)
@@ -196,22 +192,19 @@ class Membership:
             self.preparations.on_moved()
             there = self._givers_beside(boots)
             self._replayed |= {w for w, was in enumerate(before) if was not in there and was != placement[w]}
-        own, run = self._own, Counter(placement)
-        self._running, self._planned = run, {}
-        self.relief.burdens = {machine: run[machine] / max(1, own[machine]) for machine in run - own}
-        self._spared = self._sparing(boots)
-        members = assign_stripes(self._setting, boots, self._spared)
+        self._running, self._planned = Counter(placement), {}
         self.begin = Begin(
             attempt,
             step,
             record_hash,
-            members,
+            assign_stripes(self._setting, boots),
             placement,
             topped_up,
             self._setting.is_on_one_computer,
             self._moved_at(before, placement, step),
             self._handed_over(before, placement),
         )
+        self.relief.on_begin(self.begin, self._own)
         for machine in working_machines(self._setting):
             if self._contacts.hears(machine, self._ports.now()):
                 self._ports.send(machine, self.begin)
@@ -234,8 +227,6 @@ class Membership:
 
     def is_useless(self) -> bool:
         """Whether workers have been too few for a while, and another leader might find more."""
-        if self._outages.is_own_link_flapping and self._contacts.is_ready():
-            return True
         now, absent = self._ports.now(), self._absent(self.members)
         if not absent or self.has_enough_workers() or not self._another_may_do_better(absent):
             self._enough_at = now
@@ -261,23 +252,18 @@ class Membership:
         self._committed_at, self._planned, self._replayed, self._recalled = now, {}, set(), set()
         self.moves.on_committed(entries, now)
 
-    def on_vitals(self, machine: int, vitals: Vitals) -> None:
-        now, step_s = self._ports.now(), self._step_s()
-        wait_s = max(step_s, now - self._committed_at) if machine in self.members else None
+    def on_vitals(self, machine: int, vitals: Vitals, typical_step_s: float) -> None:
+        now = self._ports.now()
         if vitals.reads_history:
             self._keepers_serve_until = now + 2 * self._timing.vitals_s
         serves = machine in self._setting.keepers and now < self._keepers_serve_until
         self.relief.grace_s = self._contacts.grace_s
-        self.relief.on_vitals(machine, vitals, now, step_s, wait_s, vitals.recovers or serves)
-        if self.relief.is_on_trial(machine):
-            suspects = self.relief.suspects
-            for each in machine, *self.relief.witnesses():
-                self._ports.send(each, Trial(suspects))
+        self.relief.on_vitals(machine, vitals, now, typical_step_s, vitals.recovers or serves)
 
     @property
     def _benched(self) -> set[int]:
         """Those too slow to take part. If this machine is one, another host takes over for that reason."""
-        return self.relief.without("workers") - {self._contacts.machine}
+        return self.relief.relieved() - {self._contacts.machine}
 
     def _keeping_up(self) -> dict[int, int]:
         """The members who are worth waiting for. They may lag by a step's time more than a newcomer.

@@ -71,28 +71,30 @@ class Probe(Tagged, frozen=True):
     is_echo: bool = False
 
 
+class Waited(Struct, frozen=True, array_like=True):
+    """For how long a host's exchanges have waited."""
+
+    stragglers_s: dict[int, float] = {}  # by machine, in rounds where at least half of the others were heard
+    transits_s: dict[int, float] = {}  # by machine, while its frames were on their way here
+    frames_s: float = 0.0  # for anybody
+    workers_s: float = 0.0  # for its own workers, before it could send its first frames
+
+
 class Vitals(Tagged, frozen=True):
     """From every host to the leader, whether or not it is a member: how its machine has just been doing."""
 
     over_s: float
     still: float  # the share of that time in which the host did not run
-    echo_s: float  # the median round trip of its small probes
-    long_echo_s: float  # the longest but one, since one peer may be slow
-    large_s: float  # the quickest of its large probes, or 0
     busy: float  # this and the next are `Readings`
     sync_s: float
+    waited: Waited = Waited()
+    echo_s: float = 0.0  # the quickest round trip of its probes, if it sent any
     segments: dict[int, tuple[int, int]] = {}  # as from `Ports.take_segments`
     recovers: bool = False  # this and the next are `Readings` too
     reads_history: bool = False
 
 
 # From the leader to hosts
-
-
-class Trial(Tagged, frozen=True):
-    """Send large probes for a while, as one of the suspects or as a witness."""
-
-    suspects: list[int]
 
 
 class Prepare(Tagged, frozen=True):
@@ -348,4 +350,4 @@ ToHost = (
     Prepare | Begin | Preview | Seal | Relayed | Recompute | CutShort | Propose | Serve | Finish | Committed
 )
 ToLeader = Prepared | Arrived | AtWork | Combining | Heard | Recomputed | Report | Stored | SealFailed | Fail
-Message = Ping | Probe | Vitals | Trial | Found | ToHost | ToLeader
+Message = Ping | Probe | Vitals | Found | ToHost | ToLeader

@@ -63,11 +63,10 @@ def place_workers(
     return [placement[worker // size] for worker in range(workers)]
 
 
-def assign_stripes(setting: Setting, boots: Mapping[int, int], slow: Collection[int] = ()) -> list[Member]:
-    """A `slow` machine keeps the one stripe that every member needs."""
+def assign_stripes(setting: Setting, boots: Mapping[int, int]) -> list[Member]:
     machines = sorted(boots)
-    weights = [0 if machine in slow else setting.capacities[machine] for machine in machines]
-    cuts = borders(setting.stripes, weights if any(weights) else [1] * len(machines))
+    weights = [setting.capacities[machine] for machine in machines]
+    cuts = borders(setting.stripes, weights)
     counts = [end - first for first, end in pairwise(cuts)]
     for weight in set(weights):  # a keeper's link has more to carry, so its equals get the odd stripes
         equals = [i for i in range(len(machines)) if weights[i] == weight]

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Protocol
 
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Lead, Status
-from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
+from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket, Waited
 from turncoat.protocol.participation import First, nobody
 from turncoat.protocol.record import ChainState, Conviction, Outcome
 from turncoat.protocol.statements import Statement
@@ -74,6 +74,9 @@ class Ports(Protocol):
     def now(self) -> float: ...
 
     def gauges(self) -> Readings: ...
+
+    def take_waits(self) -> Waited:
+        """Since the last call."""
 
     def take_segments(self) -> dict[int, tuple[int, int]]:
         """By peer: the packets sent to it since the last call, and how many of those were sent again."""

@@ -1,62 +1,48 @@
-"""The leader's judgement of which machines are slow, and of how much work to take off each.
+"""The leader's judgement of which machines to take the work off, by what they cost.
 
-A machine is slow only beside the median of the others, so a load that all share blames nobody. It must
-stay so for a while to lose its stripes, and for longer to lose its workers. A slow processor loses either
-only once it has cost the steps more than the change would. It gets both back after a probation, which doubles
-each time that it soon turns out slow again.
+A machine is *charged* the time for which the others waited for it, once most of them had been heard. Several
+stragglers share that time, and a load that all share charges nobody. Without the machine the others would do
+its work, so only the charge beyond that share adds to its *debt*, and a smaller one pays the debt off.
+It is relieved once the debt exceeds the cost of a change. After a probation, which doubles each time, it is
+tried again, unless its gauges still show the cause.
 
-Late inputs count only on a machine whose own gauges show the cause, so no worker can make one look slow.
-Nor does a report count for a time in which its machine did the work of a recovery.
-On crowded cores every gauge times the wait for a core, so only a hung disk or hardly running is a sign.
+Workers can be slow on purpose. So a wait for them counts only as far as the machine's gauges explain it.
 """
 
 import math
 import statistics
-from collections import deque
-from collections.abc import Iterable, Mapping
+from collections import Counter, deque
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from turncoat.protocol.lead import Part, Slow, Taken
-from turncoat.protocol.link_losses import LinkLosses
-from turncoat.protocol.link_trials import Echoes, LinkTrials
-from turncoat.protocol.messages import Vitals
+from turncoat.protocol.causes import Cause, Causes
+from turncoat.protocol.lead import Slow, Taken
+from turncoat.protocol.messages import Begin, Vitals
 from turncoat.protocol.placement import working_machines
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
 
-LEAST_MACHINES = 3  # of two, either could be the cause
-# A sign counts from these multiples of the others' figure, and shares of a step's time.
-STILL_FACTOR = 1.7
-CROWDED_STILL_FACTOR = 8.0  # likewise on crowded cores, where sound hosts differ widely
-ROBBED_SHARE, STILL_REPORTS = 0.08, 5  # with so much less of its time, slow probes are the processor's doing
-INPUT_FACTOR, INPUT_SHARE, BUSY_FACTOR = 1.75, 0.1, 2.5
-SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05
+# `Timing` has the cost of a change, and the probation.
+CHANGE_STEPS = 2.0  # that a change costs, if that is more
+LEAST_SHARE = 0.15  # by which any relief lengthens a step, since stripes and groups of workers move whole
+TRANSIT_FACTOR = 2.0  # times the usual, for which frames may travel while the slowest of the others do
+MOST_REPORTS = 1.5  # for which one report counts, so that one long pause is not enough
+FRESH_REPORTS = 4  # for which a host's waits and a cause count
 HUNG_SYNC_S = 1.5  # its workers then wait for their logs, and no seal may come to show them late
-FULL, SPARE = 0.9, 0.8  # shares of their time for which a crowded machine's cores are busy, and the others'
-CHANGE_STEPS, LEAST_CHANGE_S = 2.0, 0.4  # that it costs to take work off a machine and to give it back
-MOST_FOR_PROCESSORS = 1 / 8  # of the machines, or one
-CALM_REPORTS, LEAST_CALM_REPORTS = 60, 6
-RESTED_PROBATIONS = 10  # without a sign, after which a machine's past is forgotten
-SETBACK = 2  # seconds of a probation that one second of signs undoes
+EARLY_SHARE = 0.75  # of its probation, after which a machine comes back with another change
+RESTED_PROBATIONS = 10  # after which a machine's past is forgotten
 
 
-class Sign(NamedTuple):
-    part: Part
-    detail: str
-    holds_up: bool = True  # whether steps wait for it
-    is_hung: bool = False
-    ago_s: float | None = None  # if it lingers after its cause: since that was last seen
+class Account(NamedTuple):
+    """Of a machine's latest report. All but the debt are shares of its time."""
 
-
-class Usual(NamedTuple):
-    """The medians over the machines that are not known to be slow."""
-
-    still: float
-    echo_s: float
-    long_echo_s: float
-    busy: float
-    input_s: float
+    in_rounds: float = 0.0  # the hosts waited for its frames
+    in_transit: float = 0.0  # the frames to it or from it were on their way, beyond the others' time
+    for_inputs: float = 0.0  # the leader waited for its inputs, or went on without them
+    explained: float = 0.0  # by its gauges
+    charge: float = 0.0
+    debt_s: float = 0.0
 
 
 @dataclass
@@ -65,258 +51,233 @@ class _Chart:
 
     reported_at: float
     vitals: Vitals | None = None
-    input_s: float = 0.0  # until half of its inputs were in, at the quicker of the last two seals
-    last_input_s: float = 0.0
+    account: Account = field(default_factory=Account)
+    transit: float = 0.0  # the share of that report's time for which the median sender's frames travelled
+    awaited_s: float = 0.0  # by the leader, since its last report
+    input_s: float = 0.0  # until half of its inputs were in, at the last seal
+    causes: deque[Cause | None] = field(default_factory=lambda: deque([None] * FRESH_REPORTS, FRESH_REPORTS))
+    bad_syncs: int = 0  # reports in a row
     slow: Slow | None = None
-    is_ailing: bool = False
-    score_s: float = 0.0  # rises while it shows a sign, and falls at half that rate while it does not
-    well_s: float = 0.0  # time without signs, less the setbacks
-    times: int = 0  # that it has been found slow, without a long rest between
-    toll_s: float = 0.0  # that steps have lost during its signs, since it last gave up work
-    calm_steps_s: deque[float] = field(default_factory=lambda: deque(maxlen=CALM_REPORTS))  # without signs
-    stills: deque[float] = field(default_factory=lambda: deque(maxlen=STILL_REPORTS))
+    changed_at: float = -math.inf  # when it was last named or let off
+    times: int = 0  # that it has been named, without a long rest between
 
     @property
-    def is_named_for_link(self) -> bool:
-        return self.slow is not None and self.slow.part == "link"
+    def has_cause(self) -> bool:
+        return 2 * sum(map(bool, self.causes)) >= FRESH_REPORTS
 
     @property
-    def is_worth_a_change(self) -> bool:
-        """It always is if its inputs may miss the deadline, since steps then do not wait for them."""
-        if len(self.calm_steps_s) < LEAST_CALM_REPORTS or 2 * self.input_s > max(
-            Timing.floor_s, self._calm_s
-        ):
-            return True
-        return self.toll_s >= max(LEAST_CHANGE_S, CHANGE_STEPS * self._calm_s)
-
-    @property
-    def _calm_s(self) -> float:
-        return statistics.median_low(self.calm_steps_s)
-
-    def on_step(self, step_s: float, over_s: float, has_sign: bool) -> None:
-        if not has_sign:
-            self.calm_steps_s.append(step_s)
-        elif self.calm_steps_s:
-            self.toll_s += over_s * (1 - self._calm_s / step_s)
-        if not (has_sign or self.score_s):
-            self.toll_s = 0.0
+    def is_out(self) -> bool:
+        return self.slow is not None and self.slow.taken == "workers"
 
 
 class Relief:
-    def __init__(self, setting: Setting, timing: Timing, known: Iterable[Slow], now: float) -> None:
+    def __init__(
+        self, setting: Setting, timing: Timing, leader: int, known: Iterable[Slow], now: float
+    ) -> None:
         """`known` are those that the leader before had found."""
-        self._timing, self._keepers = timing, setting.keepers
-        # A large model's own work holds a host up for longer, and each change costs a longer step.
-        self._slow_s, self._hopeless_s = timing.slow_s * timing.scale, timing.hopeless_s * timing.scale
+        self._timing, self._leader = timing, leader
         self._charts = {machine: _Chart(now) for machine in working_machines(setting)}
         for slow in known:
             if slow.machine in self._charts:
-                self._charts[slow.machine] = _Chart(now, slow=slow, score_s=self._slow_s, times=1)
-        self._trials = LinkTrials(timing, self._charts)
-        self._losses = LinkLosses(timing)
-        self.burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
+                self._charts[slow.machine] = _Chart(now, slow=slow, changed_at=now, times=1)
+        self._causes = Causes(setting.keepers)
+        self._shares: dict[int, float] = {}  # of the work, by member
+        self._absent: Collection[int] = ()  # from the attempt, though they have workers
+        self._burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
+        self._usual_input_s = 0.0
         self.grace_s = 0.0  # as in `Crowding`
-        self._usual: Usual | None = None
-        self._usual_at = now - timing.vitals_s
+        self._stock_at = now - timing.vitals_s
         self._publish()
 
     def on_lineup(self, machines: Iterable[int], now: float) -> None:
         self._charts = {machine: self._charts.get(machine) or _Chart(now) for machine in machines}
-        self._trials.on_lineup(self._charts)
         self._publish()
 
-    def without(self, taken: Taken) -> set[int]:
-        return {slow.machine for slow in self.slow if slow.taken == taken}
-
-    def ailing(self) -> set[int]:
-        """Those whose latest report says that steps would wait for them, or may."""
-        return {machine for machine, chart in self._charts.items() if chart.is_ailing}
+    def on_begin(self, begin: Begin, homes: Mapping[int, int]) -> None:
+        """`homes` has how many workers each machine is home to."""
+        running, stripes = Counter(begin.placement), begin.members[-1].end_stripe
+        self._shares = {
+            each.machine: max(
+                (each.end_stripe - each.first_stripe) / stripes, running[each.machine] / len(begin.placement)
+            )
+            for each in begin.members
+        }
+        self._absent = running.keys() - self._shares.keys()
+        self._burdens = {m: max(1.0, count / max(1, homes.get(m, 0))) for m, count in running.items()}
 
     @property
-    def suspects(self) -> list[int]:
-        """Those whose link is on trial."""
-        return self._trials.suspects
+    def accounts(self) -> dict[int, Account]:
+        return {machine: chart.account for machine, chart in self._charts.items()}
 
-    def is_on_trial(self, machine: int) -> bool:
-        return self._trials.is_on_trial(machine)
+    def relieved(self) -> set[int]:
+        return {slow.machine for slow in self.slow if slow.taken == "workers"}
 
-    def witnesses(self) -> list[int]:
-        since = self._usual_at - 2 * self._timing.vitals_s
-        charts = self._charts.items()
-        return self._trials.witnesses({m for m, c in charts if c.reported_at > since and not c.slow})
+    def ailing(self) -> set[int]:
+        """Those who have lately cost more than their share, and still show a cause."""
+        return {m for m, chart in self._charts.items() if chart.account.debt_s and chart.causes[-1]}
 
     def suspicion(self, machine: int) -> float:
-        chart = self._charts.get(machine)
-        return chart.score_s + chart.is_ailing * self._timing.vitals_s if chart else 0.0
+        return chart.account.debt_s if (chart := self._charts.get(machine)) else 0.0
+
+    def on_awaited(self, machines: Collection[int], spell_s: float) -> None:
+        """The leader has waited for these members' inputs."""
+        if 2 * len(machines) < len(self._shares):
+            for machine in self._charts.keys() & machines:
+                self._charts[machine].awaited_s += spell_s / len(machines)
 
     def on_inputs(self, halfway_s: Mapping[int, float]) -> None:
+        times_s = {machine: took_s / self._burdens.get(machine, 1.0) for machine, took_s in halfway_s.items()}
+        self._usual_input_s = _middle(times_s.values())
         for machine, chart in self._charts.items():
-            took_s = halfway_s.get(machine, 0.0) / self.burdens.get(machine, 1.0)
-            chart.input_s, chart.last_input_s = min(took_s, chart.last_input_s or took_s), took_s
+            chart.input_s = times_s.get(machine, 0.0)
 
     def on_vitals(
-        self,
-        machine: int,
-        vitals: Vitals,
-        now: float,
-        step_s: float,
-        wait_s: float | None,
-        is_excused: bool = False,
+        self, machine: int, vitals: Vitals, now: float, step_s: float, is_excused: bool = False
     ) -> None:
-        """`wait_s` counts the step under way too, and is None if the machine takes no part in it."""
+        """A report `is_excused` if its machine did the work of a recovery."""
         if (chart := self._charts.get(machine)) is None:  # a very small run leaves it idle
             return
-        chart.reported_at = now
-        if is_excused and not chart.slow and vitals.sync_s <= self._hung_sync_s:
-            chart.is_ailing = False
-            return self._trials.dismiss(machine)
-        chart.vitals = vitals
-        chart.stills.append(vitals.still)
-        if now - self._usual_at >= self._timing.vitals_s:
+        before, chart.vitals, chart.reported_at = chart.vitals or vitals, vitals, now
+        awaited_s, chart.awaited_s = chart.awaited_s, 0.0
+        chart.transit = _middle(vitals.waited.transits_s.values()) / vitals.over_s
+        self._causes.on_echo(machine, vitals.echo_s)
+        if now - self._stock_at >= self._timing.vitals_s:
             self._take_stock(now)
-        before, sign = chart.slow, None
-        self._losses.on_vitals(machine, vitals.segments, now)
-        if self.grace_s and vitals.sync_s <= self._hung_sync_s:
-            self._trials.dismiss(machine)
-            sign = _starved(vitals, self._usual, CROWDED_STILL_FACTOR) if self._usual else None
-        elif usual := self._usual:
-            others = Echoes(usual.echo_s, usual.long_echo_s)
-            is_lossy = bool(self._losses.judge(machine, chart.is_named_for_link))
-            self._trials.on_vitals(machine, vitals, others, wait_s, now, is_lossy)
-            sign = self._sign(machine, vitals, usual, step_s)
-        elif self._is_pair and vitals.sync_s > self._hung_sync_s:
-            sign = self._disk_sign(machine, vitals, step_s, is_late=False)
-        chart.is_ailing = sign.holds_up if sign else not before and self._trials.is_in_doubt(machine)
-        if wait_s and step_s:
-            chart.on_step(wait_s, vitals.over_s, sign is not None)
-        others = sum(
-            s.part == "processor" and s.taken != "nothing" for s in self.slow if s.machine != machine
-        )
-        may_go = chart.is_worth_a_change and others < max(1, MOST_FOR_PROCESSORS * len(self._charts))
-        if sign and sign.part == "processor" and wait_s and not may_go:
-            self._on_sign(machine, chart, sign._replace(holds_up=False), vitals.over_s)
-        elif sign:
-            self._on_sign(machine, chart, sign, vitals.over_s)
+        self._look_at_disk(machine, chart, vitals, now, step_s, is_excused)
+        if chart.is_out:  # it has no inputs to time
+            chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss=1.0))
+        elif is_excused:
+            chart.causes.append(None)
         else:
-            self._on_no_sign(chart, vitals.over_s)
-        if chart.slow is not before:
-            self._publish()
+            input_loss = (
+                1 - self._usual_input_s / chart.input_s if chart.input_s > self._usual_input_s else 0.0
+            )
+            chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss))
+            workers = max(each.waited.workers_s / each.over_s for each in (before, vitals))
+            self._charge(machine, chart, vitals.over_s, min(1.0, awaited_s / vitals.over_s), workers, now)
+            if chart.account.debt_s >= self._change_s(step_s):
+                self._name(machine, self._blame(chart, vitals), "workers", now)
+        if self._may_return(machine, now):
+            self._let_off([machine], now)
 
     def on_flapping(self, machine: int, outages: int, over_s: float, now: float) -> None:
         """It loses its workers at once, and its probation begins anew."""
         detail = f"it flaps or drops large packets: {outages} outages in {over_s:.0f} s"
-        chart = self._charts[machine]
-        chart.reported_at, chart.score_s, chart.well_s = now, self._hopeless_s, 0.0
-        self._on_sign(machine, chart, Sign("link", detail, is_hung=True), 0.0)
-        self._publish()
+        self._charts[machine].reported_at = self._charts[machine].changed_at = now
+        self._name(machine, Cause("link", detail, 1.0), "workers", now)
 
     def forgive(self, machines: Iterable[int] = ()) -> None:
-        """Give all work back, to these or to all. Slow is better than stalled."""
+        """Give the work back, to these or to all. Slow is better than stalled."""
         for machine in machines or self._charts:
-            self._charts[machine].slow, self._charts[machine].score_s = None, 0.0
+            self._charts[machine].slow = None
         self._publish()
 
-    @property
-    def _is_pair(self) -> bool:
-        """Of which only a hung disk is surely its own machine's."""
-        return len(self._charts) == 2
+    # The rule
 
-    @property
-    def _hung_sync_s(self) -> float:
-        return HUNG_SYNC_S * self._timing.scale + self.grace_s
+    def _charge(
+        self, machine: int, chart: _Chart, over_s: float, for_inputs: float, workers: float, now: float
+    ) -> None:
+        """`workers` is the share of the time for which its frames waited for its own workers.
+
+        The others' reports are a little older than its own, so that is the greater of its last two.
+        """
+        since = now - FRESH_REPORTS * self._timing.vitals_s
+        fresh = (c for m, c in self._charts.items() if m != machine and c.reported_at > since)
+        others = [(c.vitals, c.transit) for c in fresh if c.vitals and c.vitals.waited.frames_s]
+        in_rounds = _middle(v.waited.stragglers_s.get(machine, 0.0) / v.over_s for v, _ in others)
+        outward = _middle(v.waited.transits_s.get(machine, 0.0) / v.over_s for v, _ in others)
+        # Of two, either could be the cause.
+        usual = _middle(transit for _, transit in others) if len(others) > 1 else math.inf
+        in_transit = max(0.0, max(outward, chart.transit) - TRANSIT_FACTOR * usual)
+        if machine in self._absent or chart.input_s == math.inf:
+            for_inputs = 1.0
+        own = max(in_transit, in_rounds - workers)
+        explained = cause.loss if (cause := chart.causes[-1]) else 0.0
+        charge = min(1.0, own + explained, max(in_rounds, own + for_inputs))
+        spell_s = min(over_s, MOST_REPORTS * self._timing.vitals_s)
+        debt_s = max(0.0, chart.account.debt_s + spell_s * self._gain(machine, charge))
+        chart.account = Account(in_rounds, in_transit, for_inputs, explained, charge, debt_s)
+
+    def _gain(self, machine: int, charge: float) -> float:
+        """The share of the time that its relief would save, alone or with others that are as slow."""
+        share = self._shares.get(machine, 1 / len(self._charts))
+        others = sorted((c.account.charge for m, c in self._charts.items() if m != machine), reverse=True)
+        gains, saved = [], 0.0
+        for count, each in enumerate([charge, *others][: max(1, self._room())], 1):
+            saved += min(each, charge)
+            gains.append(min(1.0, saved) - max(LEAST_SHARE, count * share))
+        return max(gains)
+
+    def _change_s(self, step_s: float) -> float:
+        return max(self._timing.change_s * self._timing.scale, CHANGE_STEPS * step_s) + self.grace_s
+
+    def _blame(self, chart: _Chart, vitals: Vitals) -> Cause:
+        """Frames wait for a slow processor, but a host on a slow link waits for frames itself."""
+        if chart.has_cause:
+            return next(filter(None, reversed(chart.causes)))
+        waited = chart.account.charge
+        is_idle = 2 * vitals.waited.frames_s > waited * vitals.over_s
+        detail = f"the others waited for it {waited:.0%} of the time"
+        return Cause("link" if is_idle else "processor", detail, waited)
+
+    def _look_at_disk(
+        self, machine: int, chart: _Chart, vitals: Vitals, now: float, step_s: float, is_excused: bool
+    ) -> None:
+        """A slow keeper holds up etcd, which no host sees. Of two machines, only a hang is surely its own."""
+        is_hung = vitals.sync_s > HUNG_SYNC_S * self._timing.scale + self.grace_s
+        counts = is_hung or chart.slow or not (is_excused or self.grace_s or len(self._charts) == 2)
+        cause = self._causes.disk(machine, vitals, step_s) if counts else None
+        chart.bad_syncs = chart.bad_syncs + 1 if cause else 0
+        if cause and chart.bad_syncs >= (FRESH_REPORTS - 1) * self._timing.scale:
+            self._name(machine, cause, "workers" if is_hung else "nothing", now)
+
+    # Going and coming
+
+    def _room(self) -> int:
+        """For more to be named. They stay a minority."""
+        return (len(self._charts) - 1) // 2 - len(self.slow)
+
+    def _name(self, machine: int, cause: Cause, taken: Taken, now: float) -> None:
+        chart = self._charts[machine]
+        has_room = self._room() + (len(self._charts) == 2 and cause.part == "disk") > 0
+        if chart.is_out or (chart.slow.taken == taken if chart.slow else not has_room):
+            return
+        chart.times += not chart.slow
+        chart.slow, chart.changed_at = Slow(machine, cause.part, taken, cause.detail), now
+        if taken == "workers":
+            chart.account = Account()
+            self._causes.forget(machine)
+            self._let_off([], now)
+        self._publish()
+
+    def _may_return(self, machine: int, now: float, share: float = 1.0) -> bool:
+        chart, timing = self._charts[machine], self._timing
+        probation_s = min(timing.probation_s * 2 ** (chart.times - 1), timing.most_probation_s)
+        if not chart.slow or now - chart.changed_at < share * probation_s or chart.bad_syncs:
+            return False
+        is_narrow = chart.slow.part == "link" and self._causes.is_narrow(machine, self._leader)
+        return not (is_narrow or (chart.is_out and chart.has_cause))
+
+    def _let_off(self, machines: Iterable[int], now: float) -> None:
+        """These, and all who are nearly due, since one change costs less than two."""
+        for machine in [*machines, *(m for m in self._charts if self._may_return(m, now, EARLY_SHARE))]:
+            self._charts[machine].slow, self._charts[machine].changed_at = None, now
+        self._publish()
 
     def _publish(self) -> None:
         self.slow = tuple(chart.slow for _, chart in sorted(self._charts.items()) if chart.slow)
 
     def _take_stock(self, now: float) -> None:
-        for machine, chart in self._charts.items():
+        for chart in self._charts.values():
             if now - chart.reported_at > self._timing.absence_s:  # it is away, which is another matter
-                self._trials.dismiss(machine)
-                chart.slow, chart.vitals, chart.score_s = None, None, 0.0
+                chart.slow, chart.vitals, chart.account = None, None, Account()
+            if not chart.slow and now - chart.changed_at > RESTED_PROBATIONS * self._timing.probation_s:
+                chart.times = 0
         self._publish()
-        healthy = [(c.vitals, c.input_s) for c in self._charts.values() if c.vitals and not c.slow]
-        self._usual, self._usual_at = None, now
-        if healthy and len(healthy) + len(self.slow) >= LEAST_MACHINES:
-            rows = ((v.still, v.echo_s, v.long_echo_s, v.busy, input_s) for v, input_s in healthy)
-            columns = zip(*rows, strict=True)
-            self._usual = Usual(*map(statistics.median, columns))
-
-    def _sign(self, machine: int, vitals: Vitals, usual: Usual, step_s: float) -> Sign | None:
-        chart = self._charts[machine]
-        if starved := _starved(vitals, usual, STILL_FACTOR):
-            self._trials.dismiss(machine)  # its probes time its pauses
-            return starved
-        is_named = chart.is_named_for_link
-        if narrow := self._trials.judge(machine, chart.reported_at, is_named):
-            if (still := statistics.median_high(chart.stills)) > usual.still + ROBBED_SHARE and not is_named:
-                return Sign("processor", f"it runs {1 - still:.0%} of the time, which delays its answers")
-            return Sign("link", _beside("a large probe's round trip takes", *narrow))
-        if (lossy := self._losses.judge(machine, is_named)) and (is_named or self._trials.holds_up(machine)):
-            detail = f"it loses {lossy.share:.1%} of its packets, and others {lossy.usual:.1%}"
-            return Sign("link", detail, ago_s=lossy.ago_s)
-        # A machine without workers has no inputs to time, so there the cause alone keeps it out.
-        is_out = chart.slow is not None and chart.slow.taken == "workers" and chart.slow.part != "link"
-        is_slower = 0 < INPUT_FACTOR * usual.input_s < chart.input_s
-        is_late = is_out or (is_slower and chart.input_s > usual.input_s + INPUT_SHARE * step_s)
-        if (is_out or is_slower) and vitals.still > usual.still + 2 * ROBBED_SHARE:
-            return Sign("processor", f"it runs {1 - vitals.still:.0%} of the time, which delays its inputs")
-        if is_late and vitals.busy >= min(FULL, BUSY_FACTOR * usual.busy) and usual.busy <= SPARE:
-            return Sign(
-                "processor", f"its cores are {vitals.busy:.0%} busy, and the others' {usual.busy:.0%}"
-            )
-        return self._disk_sign(machine, vitals, step_s, is_late)
-
-    def _disk_sign(self, machine: int, vitals: Vitals, step_s: float, is_late: bool) -> Sign | None:
-        if vitals.sync_s > max(LEAST_SYNC_S, SYNC_SHARE * step_s):
-            usual_s = self._usual_sync_s(machine)
-            if vitals.sync_s > SYNC_FACTOR * usual_s:
-                is_hung = vitals.sync_s > self._hung_sync_s
-                return Sign(
-                    "disk", _beside("a sync takes", vitals.sync_s, usual_s), is_late or is_hung, is_hung
-                )
-        return None
-
-    def _usual_sync_s(self, machine: int) -> float:
-        """Keepers' disks are busy and the others' are not, so each is held against its own kind."""
-        others = {m: c.vitals.sync_s for m, c in self._charts.items() if c.vitals and m != machine}
-        alike = [s for m, s in others.items() if (m in self._keepers) == (machine in self._keepers)]
-        return statistics.median(alike or others.values() or [math.inf])
-
-    def _on_sign(self, machine: int, chart: _Chart, sign: Sign, over_s: float) -> None:
-        """One long pause is one sign, and is not enough."""
-        timing, before = self._timing, chart.slow
-        chart.score_s = min(chart.score_s + min(over_s, 2 * timing.vitals_s), self._hopeless_s)
-        chart.well_s = max(0.0, chart.well_s - SETBACK * over_s) if sign.ago_s is None else sign.ago_s
-        is_minority = 2 * (len(self.slow) + 1) < len(self._charts) + (self._is_pair and sign.part == "disk")
-        if chart.score_s < self._slow_s or not (before or is_minority):
-            return
-        taken: Taken = before.taken if before else "nothing"
-        if sign.is_hung:
-            taken = "workers"
-        elif sign.holds_up and taken == "nothing":
-            taken, chart.score_s = "stripes", self._slow_s
-        elif sign.holds_up and chart.score_s >= self._hopeless_s:
-            taken = "workers"
-        if not before or taken != before.taken:
-            chart.slow, chart.well_s = Slow(machine, sign.part, taken, sign.detail), 0.0
-            chart.times += not before
-            if taken != "nothing":
-                chart.toll_s = 0.0
-
-    def _on_no_sign(self, chart: _Chart, over_s: float) -> None:
-        timing = self._timing
-        chart.score_s, chart.well_s = max(0.0, chart.score_s - over_s / 2), chart.well_s + over_s
-        if chart.slow:
-            if chart.well_s >= min(timing.probation_s * 2 ** (chart.times - 1), timing.most_probation_s):
-                chart.slow, chart.well_s = None, 0.0
-        elif chart.well_s > RESTED_PROBATIONS * timing.probation_s:
-            chart.times = 0
+        latest = {machine: chart.vitals for machine, chart in self._charts.items() if chart.vitals}
+        self._causes.take_stock(latest, {slow.machine for slow in self.slow})
+        self._stock_at = now
 
 
-def _starved(vitals: Vitals, usual: Usual, factor: float) -> Sign | None:
-    is_starved = (1 - vitals.still) * factor < 1 - usual.still
-    return Sign("processor", f"it runs {1 - vitals.still:.0%} of the time") if is_starved else None
-
-
-def _beside(what: str, own_s: float, usual_s: float) -> str:
-    return f"{what} {1000 * own_s:.0f} ms, and elsewhere {1000 * usual_s:.0f} ms"
+def _middle(values: Iterable[float]) -> float:
+    return statistics.median_low([*values] or [0.0])

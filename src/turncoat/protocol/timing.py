@@ -34,9 +34,8 @@ class Timing:
     stall_s = 2.0  # without a commit before the status says so
 
     vitals_s = 0.5  # between a host's reports on its machine
-    slow_s = 1.4  # of signs that a machine is slow, before it loses its stripes
-    hopeless_s = 2.3  # and its workers
-    probation_s = 7.0  # without signs, before it gets them back the first time
+    change_s = 1.2  # that it costs to take the work off a machine and to give it back
+    probation_s = 7.0  # before it is first tried again
     most_probation_s = 600.0
     absence_s = 10.0  # without a report, before a machine is no longer slow. Without a commit, before none is
 

@@ -15,7 +15,7 @@ from turncoat.ledger.files.items import StepFiles
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Lead, Status
-from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
+from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket, Waited
 from turncoat.protocol.ports import Readings, Setting, Version
 from turncoat.protocol.record import ChainState, Conviction, encode_snapshot, last_momentum_checkpoint, quorum
 from turncoat.protocol.statements import NOTHING, Statement, hash_of
@@ -112,6 +112,9 @@ class LocalPorts:
 
     def unacknowledged_s(self, machine: int) -> float:
         return 0.0
+
+    def take_waits(self) -> Waited:
+        return Waited()
 
     def take_segments(self) -> dict[int, tuple[int, int]]:
         return {}

@@ -40,7 +40,7 @@ class NetworkPorts(WorkerPorts, ABC):
 
     def send(self, machine: int, message: Message) -> None:
         if isinstance(message, Vitals):
-            self.phases.on_vitals(message)
+            self.phases.on_vitals(message, self.agent.leader.relief.accounts if self.agent.leader else {})
         elif isinstance(message, Arrived):
             self.phases.on_arrived(message)
         if machine == self._machine:

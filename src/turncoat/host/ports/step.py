@@ -70,6 +70,7 @@ class StepPorts(LedgerPorts):
             self._may_work,
             lambda: self.agent,
         )
+        self.take_waits = self._runner.mailbox.take_waits
         self._runner.lull.is_awaited = setting.most_ahead > 0 and not self._mesh.is_on_one_computer
         self._crash_loop, self._would_crash = CrashLoop(config.folder), False
 

@@ -1,0 +1,110 @@
+"""What the machines' own gauges say is wrong with each, beside the others. No worker has a say in those.
+
+A cause alone takes no work off a machine. It tells which part to name, how much of a wait for the machine's
+workers may be its own doing, and whether it is any use to try the machine again.
+"""
+
+import math
+import statistics
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from turncoat.protocol.lead import Part
+from turncoat.protocol.messages import Vitals
+
+LEAST_LOSS = 0.2  # of the others' speed
+FULL, SPARE = 0.9, 0.8  # shares of their time for which a crowded machine's cores are busy, and the others'
+BUSY_FACTOR = 2.5  # or so many times the others'
+SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05  # times the others', and of a step
+LOSSY_SHARE, LOSSY_FACTOR = 0.01, 5.0  # of its packets, and times the others' share
+ECHO_FACTOR, ECHO_S, ECHOES = 1.5, 0.01, 4  # a shared link lets one of so many probes through at full speed
+
+
+class Cause(NamedTuple):
+    part: Part
+    detail: str
+    loss: float  # the share of the machine's time that it explains
+
+
+class Causes:
+    def __init__(self, keepers: Collection[int]) -> None:
+        self._keepers = keepers
+        self._all: Mapping[int, Vitals] = {}
+        self._usual: tuple[float, float] | None = None  # `still` and `busy`
+        self._sent, self._resent = Counter[int](), Counter[int]()  # packets to and from each machine
+        self._echoes_s = defaultdict[int, deque[float]](lambda: deque(maxlen=ECHOES))
+
+    def take_stock(self, latest: Mapping[int, Vitals], slow: Collection[int]) -> None:
+        """Of two machines, either could be the odd one."""
+        self._all, self._usual = latest, None
+        if len(latest) > 2 and (well := [(v.still, v.busy) for m, v in latest.items() if m not in slow]):
+            stills, busies = zip(*well, strict=True)
+            self._usual = statistics.median(stills), statistics.median(busies)
+        self._sent, self._resent = Counter(), Counter()
+        for machine, vitals in latest.items():
+            for peer, (sent, resent) in vitals.segments.items():
+                for end in machine, peer:
+                    self._sent[end] += sent
+                    self._resent[end] += resent
+
+    def on_echo(self, machine: int, echo_s: float) -> None:
+        if echo_s:
+            self._echoes_s[machine].append(echo_s)
+
+    def worst(self, machine: int, vitals: Vitals, step_s: float, input_loss: float) -> Cause | None:
+        """`input_loss` is the share of its inputs' time that the others do not need."""
+        causes = (
+            self.disk(machine, vitals, step_s, input_loss),
+            self._pauses(vitals),
+            self._cores(vitals, input_loss),
+            self._packets(machine),
+        )
+        strong = (cause for cause in causes if cause and cause.loss >= LEAST_LOSS)
+        return max(strong, key=lambda cause: cause.loss, default=None)
+
+    def disk(self, machine: int, vitals: Vitals, step_s: float, loss: float = 1.0) -> Cause | None:
+        """Keepers' disks are busy and the others' are not, so each is held against its own kind."""
+        if vitals.sync_s <= max(LEAST_SYNC_S, SYNC_SHARE * step_s):
+            return None
+        others = {m: each.sync_s for m, each in self._all.items() if m != machine}
+        alike = [s for m, s in others.items() if (m in self._keepers) == (machine in self._keepers)]
+        usual_s = statistics.median(alike or others.values() or [math.inf])
+        is_slow = vitals.sync_s > SYNC_FACTOR * usual_s
+        return Cause("disk", _beside("a sync takes", vitals.sync_s, usual_s), loss) if is_slow else None
+
+    def is_narrow(self, machine: int, leader: int) -> bool:
+        """Of a link that has been named. It is idle, so it and the leader's are probed."""
+        own_s, usual_s = (min(self._echoes_s[each], default=0.0) for each in (machine, leader))
+        return bool(usual_s) and own_s > ECHO_FACTOR * usual_s + ECHO_S
+
+    def forget(self, machine: int) -> None:
+        self._echoes_s.pop(machine, None)
+
+    def _pauses(self, vitals: Vitals) -> Cause | None:
+        if not self._usual or vitals.still <= self._usual[0]:
+            return None
+        loss = 1 - (1 - vitals.still) / (1 - self._usual[0])
+        return Cause("processor", f"it runs {1 - vitals.still:.0%} of the time", loss)
+
+    def _cores(self, vitals: Vitals, loss: float) -> Cause | None:
+        if (
+            not self._usual
+            or (usual := self._usual[1]) > SPARE
+            or vitals.busy < min(FULL, BUSY_FACTOR * usual)
+        ):
+            return None
+        return Cause("processor", f"its cores are {vitals.busy:.0%} busy, and the others' {usual:.0%}", loss)
+
+    def _packets(self, machine: int) -> Cause | None:
+        sent, resent = self._sent[machine], self._resent[machine]
+        if not self._usual or resent <= LOSSY_SHARE * sent:
+            return None
+        share = resent / sent
+        usual = (self._resent.total() / 2 - resent) / max(1, self._sent.total() / 2 - sent)
+        detail = f"it loses {share:.1%} of its packets, and others {usual:.1%}"
+        return Cause("link", detail, 1.0) if share > LOSSY_FACTOR * usual else None
+
+
+def _beside(what: str, own_s: float, usual_s: float) -> str:
+    return f"{what} {1000 * own_s:.0f} ms, and elsewhere {1000 * usual_s:.0f} ms"
