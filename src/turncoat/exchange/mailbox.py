@@ -72,13 +72,15 @@ class Mailbox:
     def __init__(self, now: Callable[[], float] = time.monotonic) -> None:
         self._changed = threading.Condition()
         self._boxes: dict[Ticket, _Box] = defaultdict(_Box)
+        self._latest = _Box()  # that was opened
         self._times = RoundTimes()
         self.now, self._waits = now, Waits(now)
         self.last_sent: LastSent | None = None  # which outlasts its ticket too
 
     def open(self, ticket: Ticket, step: int = 0) -> None:
         with self._changed:
-            self._boxes[ticket].step = step
+            self._latest = self._boxes[ticket]
+            self._latest.step = step
             self._note_waits()
 
     def close(self, ticket: Ticket) -> None:
@@ -87,6 +89,7 @@ class Mailbox:
             for each, box in list(self._boxes.items()):
                 if each == ticket or (each < ticket and box.step is None):
                     del self._boxes[each]
+                    self._latest = _Box() if box is self._latest else self._latest
             self._note_waits()
             self._changed.notify_all()
 
@@ -108,16 +111,14 @@ class Mailbox:
             return self._waits.take()
 
     def _note_waits(self) -> None:
-        """A call that awaits one machine, such as the one that decides for all, has no stragglers."""
-        stragglers, awaits_frames, awaits_workers = set[int](), False, False
-        for box in self._boxes.values():
-            if box.call is None:
-                awaits_workers |= box.step is not None
-            elif box.missing:
-                awaits_frames = True
-                if len(box.missing) <= box.heard[box.call]:
-                    stragglers.update(machine for _, machine in box.missing)
-        self._waits.on_change(stragglers, awaits_frames, awaits_workers)
+        """Only of the latest ticket, since the rounds of an earlier one are checks that no step awaits.
+
+        A call that awaits one machine, such as the one that decides for all, has no stragglers.
+        """
+        box = self._latest
+        has_stragglers = box.call is not None and len(box.missing) <= box.heard[box.call]
+        stragglers = [machine for _, machine in box.missing] if has_stragglers else []
+        self._waits.on_change(stragglers, awaits_workers=box.step is not None and box.call is None)
 
     def expect(self, ticket: Ticket, call: int, machine: int, target: Array) -> None:
         """Have a frame that is not yet under way read straight into `target`."""
@@ -127,6 +128,7 @@ class Mailbox:
 
     def allocate(self, machine: int, part: Part) -> Array:
         with self._changed:
+            self._waits.on_header(machine, part.sent_at)
             target = self._boxes[part.ticket].targets.pop((part.call, machine), None)
         fits = target is not None and (target.shape, target.dtype.str) == (part.shape, part.dtype)
         return target if fits and target is not None else np.empty(part.shape, part.dtype)

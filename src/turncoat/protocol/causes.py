@@ -13,7 +13,6 @@ from typing import NamedTuple
 from turncoat.protocol.lead import Part
 from turncoat.protocol.messages import Vitals
 
-LEAST_LOSS = 0.2  # of the others' speed
 FULL, SPARE = 0.9, 0.8  # shares of their time for which a crowded machine's cores are busy, and the others'
 BUSY_FACTOR = 2.5  # or so many times the others'
 SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05  # times the others', and of a step
@@ -60,8 +59,7 @@ class Causes:
             self._cores(vitals, input_loss),
             self._packets(machine),
         )
-        strong = (cause for cause in causes if cause and cause.loss >= LEAST_LOSS)
-        return max(strong, key=lambda cause: cause.loss, default=None)
+        return max(filter(None, causes), key=lambda cause: cause.loss, default=None)
 
     def disk(self, machine: int, vitals: Vitals, step_s: float, loss: float = 1.0) -> Cause | None:
         """Keepers' disks are busy and the others' are not, so each is held against its own kind."""

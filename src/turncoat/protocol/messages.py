@@ -76,7 +76,6 @@ class Waited(Struct, frozen=True, array_like=True):
 
     stragglers_s: dict[int, float] = {}  # by machine, in rounds where at least half of the others were heard
     transits_s: dict[int, float] = {}  # by machine, while its frames were on their way here
-    frames_s: float = 0.0  # for anybody
     workers_s: float = 0.0  # for its own workers, before it could send its first frames
 
 

@@ -27,6 +27,9 @@ from turncoat.protocol.timing import Timing
 CHANGE_STEPS = 2.0  # that a change costs, if that is more
 LEAST_SHARE = 0.15  # by which any relief lengthens a step, since stripes and groups of workers move whole
 TRANSIT_FACTOR = 2.0  # times the usual, for which frames may travel while the slowest of the others do
+LEAST_LOSS = 0.2  # of its speed, from which a machine's gauges count
+BLAME_FACTOR = 4.0  # times their loss, up to which slow transfers are put down to them
+CALM_RATE = 0.5  # at which time without any charge pays a debt off
 MOST_REPORTS = 1.5  # for which one report counts, so that one long pause is not enough
 FRESH_REPORTS = 4  # for which a host's waits and a cause count
 HUNG_SYNC_S = 1.5  # its workers then wait for their logs, and no seal may come to show them late
@@ -63,7 +66,7 @@ class _Chart:
 
     @property
     def has_cause(self) -> bool:
-        return 2 * sum(map(bool, self.causes)) >= FRESH_REPORTS
+        return 2 * sum(bool(_strong(cause)) for cause in self.causes) >= FRESH_REPORTS
 
     @property
     def is_out(self) -> bool:
@@ -114,7 +117,7 @@ class Relief:
 
     def ailing(self) -> set[int]:
         """Those who have lately cost more than their share, and still show a cause."""
-        return {m for m, chart in self._charts.items() if chart.account.debt_s and chart.causes[-1]}
+        return {m for m, chart in self._charts.items() if chart.account.debt_s and _strong(chart.causes[-1])}
 
     def suspicion(self, machine: int) -> float:
         return chart.account.debt_s if (chart := self._charts.get(machine)) else 0.0
@@ -137,7 +140,7 @@ class Relief:
         """A report `is_excused` if its machine did the work of a recovery."""
         if (chart := self._charts.get(machine)) is None:  # a very small run leaves it idle
             return
-        before, chart.vitals, chart.reported_at = chart.vitals or vitals, vitals, now
+        chart.vitals, chart.reported_at = vitals, now
         awaited_s, chart.awaited_s = chart.awaited_s, 0.0
         chart.transit = _middle(vitals.waited.transits_s.values()) / vitals.over_s
         self._causes.on_echo(machine, vitals.echo_s)
@@ -153,10 +156,10 @@ class Relief:
                 1 - self._usual_input_s / chart.input_s if chart.input_s > self._usual_input_s else 0.0
             )
             chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss))
-            workers = max(each.waited.workers_s / each.over_s for each in (before, vitals))
+            workers = vitals.waited.workers_s / vitals.over_s
             self._charge(machine, chart, vitals.over_s, min(1.0, awaited_s / vitals.over_s), workers, now)
             if chart.account.debt_s >= self._change_s(step_s):
-                self._name(machine, self._blame(chart, vitals), "workers", now)
+                self._name(machine, self._blame(chart), "workers", now)
         if self._may_return(machine, now):
             self._let_off([machine], now)
 
@@ -177,13 +180,10 @@ class Relief:
     def _charge(
         self, machine: int, chart: _Chart, over_s: float, for_inputs: float, workers: float, now: float
     ) -> None:
-        """`workers` is the share of the time for which its frames waited for its own workers.
-
-        The others' reports are a little older than its own, so that is the greater of its last two.
-        """
+        """`workers` is the share of the time in which both the hosts and the leader may have awaited its inputs."""
         since = now - FRESH_REPORTS * self._timing.vitals_s
         fresh = (c for m, c in self._charts.items() if m != machine and c.reported_at > since)
-        others = [(c.vitals, c.transit) for c in fresh if c.vitals and c.vitals.waited.frames_s]
+        others = [(c.vitals, c.transit) for c in fresh if c.vitals and c.vitals.waited.transits_s]
         in_rounds = _middle(v.waited.stragglers_s.get(machine, 0.0) / v.over_s for v, _ in others)
         outward = _middle(v.waited.transits_s.get(machine, 0.0) / v.over_s for v, _ in others)
         # Of two, either could be the cause.
@@ -191,11 +191,13 @@ class Relief:
         in_transit = max(0.0, max(outward, chart.transit) - TRANSIT_FACTOR * usual)
         if machine in self._absent or chart.input_s == math.inf:
             for_inputs = 1.0
-        own = max(in_transit, in_rounds - workers)
-        explained = cause.loss if (cause := chart.causes[-1]) else 0.0
-        charge = min(1.0, own + explained, max(in_rounds, own + for_inputs))
+        waited = max(in_rounds, for_inputs + max(0.0, in_rounds - workers))
+        explained = _strong(chart.causes[-1])
+        charge = min(1.0, max(in_transit, min(waited, explained)))
         spell_s = min(over_s, MOST_REPORTS * self._timing.vitals_s)
-        debt_s = max(0.0, chart.account.debt_s + spell_s * self._gain(machine, charge))
+        debt_s = max(
+            0.0, chart.account.debt_s + spell_s * (self._gain(machine, charge) if charge else -CALM_RATE)
+        )
         chart.account = Account(in_rounds, in_transit, for_inputs, explained, charge, debt_s)
 
     def _gain(self, machine: int, charge: float) -> float:
@@ -211,14 +213,13 @@ class Relief:
     def _change_s(self, step_s: float) -> float:
         return max(self._timing.change_s * self._timing.scale, CHANGE_STEPS * step_s) + self.grace_s
 
-    def _blame(self, chart: _Chart, vitals: Vitals) -> Cause:
-        """Frames wait for a slow processor, but a host on a slow link waits for frames itself."""
-        if chart.has_cause:
-            return next(filter(None, reversed(chart.causes)))
-        waited = chart.account.charge
-        is_idle = 2 * vitals.waited.frames_s > waited * vitals.over_s
-        detail = f"the others waited for it {waited:.0%} of the time"
-        return Cause("link" if is_idle else "processor", detail, waited)
+    def _blame(self, chart: _Chart) -> Cause:
+        """Frames are slow too while the processor at either end is."""
+        causes = sorted(filter(None, chart.causes), key=lambda cause: cause.loss)[-2:]
+        in_transit = min(1.0, chart.account.in_transit)
+        if causes and BLAME_FACTOR * causes[0].loss >= in_transit:
+            return causes[-1]
+        return Cause("link", f"steps wait for its transfers {in_transit:.0%} of the time", in_transit)
 
     def _look_at_disk(
         self, machine: int, chart: _Chart, vitals: Vitals, now: float, step_s: float, is_excused: bool
@@ -281,3 +282,7 @@ class Relief:
 
 def _middle(values: Iterable[float]) -> float:
     return statistics.median_low([*values] or [0.0])
+
+
+def _strong(cause: Cause | None) -> float:
+    return cause.loss if cause and cause.loss >= LEAST_LOSS else 0.0

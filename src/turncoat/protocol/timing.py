@@ -34,7 +34,7 @@ class Timing:
     stall_s = 2.0  # without a commit before the status says so
 
     vitals_s = 0.5  # between a host's reports on its machine
-    change_s = 1.2  # that it costs to take the work off a machine and to give it back
+    change_s = 1.0  # that it costs to take the work off a machine and to give it back
     probation_s = 7.0  # before it is first tried again
     most_probation_s = 600.0
     absence_s = 10.0  # without a report, before a machine is no longer slow. Without a commit, before none is
