@@ -151,9 +151,13 @@ class Membership:
         key = gone, takers, givers = frozenset(self._gone(boots)), frozenset(boots), frozenset(self._givers())
         if key not in self._planned:
             before, setting = self.begin.placement, self._homed if self._joiners else self._setting
-            placement = place_workers(setting, list(boots), gone, before)
+            placement = place_workers(setting, self._takers(boots), gone, before)
             self._planned[key] = _moves_between(before, placement, givers, takers)
         return self._planned[key]
+
+    def _takers(self, machines: Collection[int]) -> list[int]:
+        """The last are the first to get others' workers."""
+        return sorted(machines, key=lambda machine: (-self.relief.strains.get(machine, 0.0), machine))
 
     def _reserves(self) -> Movers:
         """A machine that is relieved keeps its workers' momenta up to date, so that it could step in."""
@@ -185,7 +189,7 @@ class Membership:
         if self._may_rehome(boots):
             self._rehome()
         gone = self._gone(boots)
-        placement = place_workers(self._homed, [m for m in boots if m not in self._recalled], gone, before)
+        placement = place_workers(self._homed, self._takers(boots.keys() - self._recalled), gone, before)
         self.moves.recovering.intersection_update(boots.keys() | self._givers())
         self.moves.on_gone(gone, before, self._ports.now())
         if placement != before:

@@ -25,7 +25,7 @@ from turncoat.protocol.timing import Timing
 
 # `Timing` has the cost of a change, and the probation.
 CHANGE_STEPS = 2.0  # that a change costs, if that is more
-LEAST_SHARE = 0.15  # by which any relief lengthens a step, since stripes and groups of workers move whole
+LEAST_SHARE = 0.1  # by which any relief lengthens a step, since stripes and groups of workers move whole
 TRANSIT_FACTOR = 2.0  # times the usual, for which frames may travel while the slowest of the others do
 LEAST_LOSS = 0.2  # of its speed, from which a machine's gauges count
 BLAME_FACTOR = 4.0  # times their loss, up to which slow transfers are put down to them
@@ -65,8 +65,9 @@ class _Chart:
     times: int = 0  # that it has been named, without a long rest between
 
     @property
-    def has_cause(self) -> bool:
-        return 2 * sum(bool(_strong(cause)) for cause in self.causes) >= FRESH_REPORTS
+    def loss(self) -> float:
+        """Of its speed, by the gauges of half of its latest reports."""
+        return statistics.median_high(cause.loss if cause else 0.0 for cause in self.causes)
 
     @property
     def is_out(self) -> bool:
@@ -88,6 +89,7 @@ class Relief:
         self._absent: Collection[int] = ()  # from the attempt, though they have workers
         self._burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
         self._usual_input_s = 0.0
+        self.strains: dict[int, float] = {}  # by their gauges, as of the last relief, so that plans hold
         self.grace_s = 0.0  # as in `Crowding`
         self._stock_at = now - timing.vitals_s
         self._publish()
@@ -180,7 +182,7 @@ class Relief:
     def _charge(
         self, machine: int, chart: _Chart, over_s: float, for_inputs: float, workers: float, now: float
     ) -> None:
-        """`workers` is the share of the time in which both the hosts and the leader may have awaited its inputs."""
+        """For the share `workers` of the time, both the hosts and the leader may have awaited its inputs."""
         since = now - FRESH_REPORTS * self._timing.vitals_s
         fresh = (c for m, c in self._charts.items() if m != machine and c.reported_at > since)
         others = [(c.vitals, c.transit) for c in fresh if c.vitals and c.vitals.waited.transits_s]
@@ -248,6 +250,7 @@ class Relief:
         if taken == "workers":
             chart.account = Account()
             self._causes.forget(machine)
+            self.strains = {m: each.loss for m, each in self._charts.items() if each.loss >= LEAST_LOSS / 2}
             self._let_off([], now)
         self._publish()
 
@@ -257,7 +260,7 @@ class Relief:
         if not chart.slow or now - chart.changed_at < share * probation_s or chart.bad_syncs:
             return False
         is_narrow = chart.slow.part == "link" and self._causes.is_narrow(machine, self._leader)
-        return not (is_narrow or (chart.is_out and chart.has_cause))
+        return not (is_narrow or (chart.is_out and chart.loss >= LEAST_LOSS))
 
     def _let_off(self, machines: Iterable[int], now: float) -> None:
         """These, and all who are nearly due, since one change costs less than two."""
