@@ -48,6 +48,10 @@ class LinkOutages:
         self._members: Collection[int] = ()
         self._looked_at = -math.inf
 
+    @property
+    def under_way(self) -> set[int]:
+        return {machine for machine, link in self._links.items() if link.lost_at is not None}
+
     def is_due(self, now: float) -> bool:
         return now - self._looked_at >= self._timing.ping_s
 

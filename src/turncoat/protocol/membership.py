@@ -241,6 +241,7 @@ class Membership:
             for flapping in self._outages.look(self.members, self._benched, now):
                 if flapping.machine in working_machines(self._setting):
                     self.relief.on_flapping(*flapping, now)
+            self.relief.out_of_touch = self._outages.under_way
             self._prepare(now)
 
     def _prepare(self, now: float) -> None:

@@ -30,7 +30,6 @@ TRANSIT_FACTOR = 2.0  # times the usual, for which frames may travel while the s
 LEAST_LOSS = 0.2  # of its speed, from which a machine's gauges count
 BLAME_FACTOR = 4.0  # times their loss, up to which slow transfers are put down to them
 CALM_RATE = 0.5  # at which time without any charge pays a debt off
-MOST_REPORTS = 1.5  # for which one report counts, so that one long pause is not enough
 FRESH_REPORTS = 4  # for which a host's waits and a cause count
 HUNG_SYNC_S = 1.5  # its workers then wait for their logs, and no seal may come to show them late
 EARLY_SHARE = 0.75  # of its probation, after which a machine comes back with another change
@@ -90,6 +89,7 @@ class Relief:
         self._burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
         self._usual_input_s = 0.0
         self.strains: dict[int, float] = {}  # by their gauges, as of the last relief, so that plans hold
+        self.out_of_touch: Collection[int] = ()  # in an outage that has yet to be counted
         self.grace_s = 0.0  # as in `Crowding`
         self._stock_at = now - timing.vitals_s
         self._publish()
@@ -142,6 +142,9 @@ class Relief:
         """A report `is_excused` if its machine did the work of a recovery."""
         if (chart := self._charts.get(machine)) is None:  # a very small run leaves it idle
             return
+        # One long pause counts as one report, and so do the reports that have piled up behind one cut.
+        reports = FRESH_REPORTS if chart.account.charge > 1 / 2 else 1
+        spell_s = min(now - chart.reported_at, reports * self._timing.vitals_s)
         chart.vitals, chart.reported_at = vitals, now
         awaited_s, chart.awaited_s = chart.awaited_s, 0.0
         chart.transit = _middle(vitals.waited.transits_s.values()) / vitals.over_s
@@ -158,8 +161,9 @@ class Relief:
                 1 - self._usual_input_s / chart.input_s if chart.input_s > self._usual_input_s else 0.0
             )
             chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss))
-            workers = vitals.waited.workers_s / vitals.over_s
-            self._charge(machine, chart, vitals.over_s, min(1.0, awaited_s / vitals.over_s), workers, now)
+            has_paused = vitals.over_s > self._timing.vitals_s + max(step_s, self._timing.dead_s)
+            is_missed = has_paused or machine in self._absent or chart.input_s == math.inf
+            self._charge(machine, vitals, 1.0 if is_missed else awaited_s / vitals.over_s, spell_s, now)
             if chart.account.debt_s >= self._change_s(step_s):
                 self._name(machine, self._blame(chart), "workers", now)
         if self._may_return(machine, now):
@@ -179,11 +183,8 @@ class Relief:
 
     # The rule
 
-    def _charge(
-        self, machine: int, chart: _Chart, over_s: float, for_inputs: float, workers: float, now: float
-    ) -> None:
-        """For the share `workers` of the time, both the hosts and the leader may have awaited its inputs."""
-        since = now - FRESH_REPORTS * self._timing.vitals_s
+    def _charge(self, machine: int, vitals: Vitals, for_inputs: float, spell_s: float, now: float) -> None:
+        chart, since = self._charts[machine], now - FRESH_REPORTS * self._timing.vitals_s
         fresh = (c for m, c in self._charts.items() if m != machine and c.reported_at > since)
         others = [(c.vitals, c.transit) for c in fresh if c.vitals and c.vitals.waited.transits_s]
         in_rounds = _middle(v.waited.stragglers_s.get(machine, 0.0) / v.over_s for v, _ in others)
@@ -191,12 +192,12 @@ class Relief:
         # Of two, either could be the cause.
         usual = _middle(transit for _, transit in others) if len(others) > 1 else math.inf
         in_transit = max(0.0, max(outward, chart.transit) - TRANSIT_FACTOR * usual)
-        if machine in self._absent or chart.input_s == math.inf:
-            for_inputs = 1.0
+        workers = (
+            vitals.waited.workers_s / vitals.over_s
+        )  # both the hosts and the leader have waited for those
         waited = max(in_rounds, for_inputs + max(0.0, in_rounds - workers))
         explained = _strong(chart.causes[-1])
         charge = min(1.0, max(in_transit, min(waited, explained)))
-        spell_s = min(over_s, MOST_REPORTS * self._timing.vitals_s)
         debt_s = max(
             0.0, chart.account.debt_s + spell_s * (self._gain(machine, charge) if charge else -CALM_RATE)
         )
@@ -260,7 +261,7 @@ class Relief:
         if not chart.slow or now - chart.changed_at < share * probation_s or chart.bad_syncs:
             return False
         is_narrow = chart.slow.part == "link" and self._causes.is_narrow(machine, self._leader)
-        return not (is_narrow or (chart.is_out and chart.loss >= LEAST_LOSS))
+        return not (is_narrow or machine in self.out_of_touch or (chart.is_out and chart.loss >= LEAST_LOSS))
 
     def _let_off(self, machines: Iterable[int], now: float) -> None:
         """These, and all who are nearly due, since one change costs less than two."""
