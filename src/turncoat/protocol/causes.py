@@ -7,7 +7,7 @@ workers may be its own doing, and whether it is any use to try the machine again
 import math
 import statistics
 from collections import Counter, defaultdict, deque
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from turncoat.protocol.lead import Part
@@ -17,7 +17,8 @@ FULL, SPARE = 0.9, 0.8  # shares of their time for which a crowded machine's cor
 BUSY_FACTOR = 2.5  # or so many times the others'
 SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05  # times the others', and of a step
 LOSSY_SHARE, LOSSY_FACTOR = 0.01, 5.0  # of its packets, and times the others' share
-ECHO_FACTOR, ECHO_S, ECHOES = 1.5, 0.01, 4  # a shared link lets one of so many probes through at full speed
+ECHO_FACTOR, ECHO_S = 1.5, 0.01  # times the leader's round trip, and so much more
+LOOKS = 4  # reports, in one of which a shared link lets a probe through at full speed
 
 
 class Cause(NamedTuple):
@@ -31,8 +32,8 @@ class Causes:
         self._keepers = keepers
         self._all: Mapping[int, Vitals] = {}
         self._usual: tuple[float, float] | None = None  # `still` and `busy`
-        self._sent, self._resent = Counter[int](), Counter[int]()  # packets to and from each machine
-        self._echoes_s = defaultdict[int, deque[float]](lambda: deque(maxlen=ECHOES))
+        self._lossy: deque[dict[int, Cause]] = deque(maxlen=LOOKS)  # an idle link loses some now and then
+        self._echoes_s = defaultdict[int, deque[float]](lambda: deque(maxlen=LOOKS))
 
     def take_stock(self, latest: Mapping[int, Vitals], slow: Collection[int]) -> None:
         """Of two machines, either could be the odd one."""
@@ -40,12 +41,7 @@ class Causes:
         if len(latest) > 2 and (well := [(v.still, v.busy) for m, v in latest.items() if m not in slow]):
             stills, busies = zip(*well, strict=True)
             self._usual = statistics.median(stills), statistics.median(busies)
-        self._sent, self._resent = Counter(), Counter()
-        for machine, vitals in latest.items():
-            for peer, (sent, resent) in vitals.segments.items():
-                for end in machine, peer:
-                    self._sent[end] += sent
-                    self._resent[end] += resent
+        self._lossy.appendleft(dict(_lossy(latest)) if self._usual else {})
 
     def on_echo(self, machine: int, echo_s: float) -> None:
         if echo_s:
@@ -57,7 +53,7 @@ class Causes:
             self.disk(machine, vitals, step_s, input_loss),
             self._pauses(vitals),
             self._cores(vitals, input_loss),
-            self._packets(machine),
+            next((each[machine] for each in self._lossy if machine in each), None),
         )
         return max(filter(None, causes), key=lambda cause: cause.loss, default=None)
 
@@ -94,14 +90,21 @@ class Causes:
             return None
         return Cause("processor", f"its cores are {vitals.busy:.0%} busy, and the others' {usual:.0%}", loss)
 
-    def _packets(self, machine: int) -> Cause | None:
-        sent, resent = self._sent[machine], self._resent[machine]
-        if not self._usual or resent <= LOSSY_SHARE * sent:
-            return None
-        share = resent / sent
-        usual = (self._resent.total() / 2 - resent) / max(1, self._sent.total() / 2 - sent)
-        detail = f"it loses {share:.1%} of its packets, and others {usual:.1%}"
-        return Cause("link", detail, 1.0) if share > LOSSY_FACTOR * usual else None
+
+def _lossy(latest: Mapping[int, Vitals]) -> Iterator[tuple[int, Cause]]:
+    """A loss shows at the sender alone, so it counts for both ends, beside the pairs without them."""
+    sent, resent = Counter[int](), Counter[int]()
+    for machine, vitals in latest.items():
+        for peer, counts in vitals.segments.items():
+            for end in machine, peer:
+                sent[end] += counts[0]
+                resent[end] += counts[1]
+    all_sent, all_resent = sent.total() / 2, resent.total() / 2
+    for machine in +resent:
+        share = resent[machine] / max(1, sent[machine])
+        usual = (all_resent - resent[machine]) / max(1, all_sent - sent[machine])
+        if share > max(LOSSY_SHARE, LOSSY_FACTOR * usual):
+            yield machine, Cause("link", f"it loses {share:.1%} of its packets, and others {usual:.1%}", 1.0)
 
 
 def _beside(what: str, own_s: float, usual_s: float) -> str:

@@ -85,7 +85,6 @@ class Relief:
                 self._charts[slow.machine] = _Chart(now, slow=slow, changed_at=now, times=1)
         self._causes = Causes(setting.keepers)
         self._shares: dict[int, float] = {}  # of the work, by member
-        self._absent: Collection[int] = ()  # from the attempt, though they have workers
         self._burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
         self._usual_input_s = 0.0
         self.strains: dict[int, float] = {}  # by their gauges, as of the last relief, so that plans hold
@@ -107,7 +106,6 @@ class Relief:
             )
             for each in begin.members
         }
-        self._absent = running.keys() - self._shares.keys()
         self._burdens = {m: max(1.0, count / max(1, homes.get(m, 0))) for m, count in running.items()}
 
     @property
@@ -162,7 +160,7 @@ class Relief:
             )
             chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss))
             has_paused = vitals.over_s > self._timing.vitals_s + max(step_s, self._timing.dead_s)
-            is_missed = has_paused or machine in self._absent or chart.input_s == math.inf
+            is_missed = has_paused or machine not in self._shares or chart.input_s == math.inf
             self._charge(machine, vitals, 1.0 if is_missed else awaited_s / vitals.over_s, spell_s, now)
             if chart.account.debt_s >= self._change_s(step_s):
                 self._name(machine, self._blame(chart), "workers", now)
