@@ -53,7 +53,7 @@ class Causes:
             self.disk(machine, vitals, step_s, input_loss),
             self._pauses(vitals),
             self._cores(vitals, input_loss),
-            next((each[machine] for each in self._lossy if machine in each), None),
+            self.packets(machine),
         )
         return max(filter(None, causes), key=lambda cause: cause.loss, default=None)
 
@@ -66,6 +66,9 @@ class Causes:
         usual_s = statistics.median(alike or others.values() or [math.inf])
         is_slow = vitals.sync_s > SYNC_FACTOR * usual_s
         return Cause("disk", _beside("a sync takes", vitals.sync_s, usual_s), loss) if is_slow else None
+
+    def packets(self, machine: int) -> Cause | None:
+        return next((each[machine] for each in self._lossy if machine in each), None)
 
     def is_narrow(self, machine: int, leader: int) -> bool:
         """Of a link that has been named. It is idle, so it and the leader's are probed."""
@@ -92,17 +95,18 @@ class Causes:
 
 
 def _lossy(latest: Mapping[int, Vitals]) -> Iterator[tuple[int, Cause]]:
-    """A loss shows at the sender alone, so it counts for both ends, beside the pairs without them."""
-    sent, resent = Counter[int](), Counter[int]()
+    """A loss shows at the sender alone, so it counts for both ends, but not if it is one partner's."""
+    sent, resent = Counter[int](), defaultdict[int, Counter[int]](Counter)
     for machine, vitals in latest.items():
-        for peer, counts in vitals.segments.items():
-            for end in machine, peer:
-                sent[end] += counts[0]
-                resent[end] += counts[1]
-    all_sent, all_resent = sent.total() / 2, resent.total() / 2
-    for machine in +resent:
-        share = resent[machine] / max(1, sent[machine])
-        usual = (all_resent - resent[machine]) / max(1, all_sent - sent[machine])
+        for peer, (count, repeats) in vitals.segments.items():
+            for end, partner in (machine, peer), (peer, machine):
+                sent[end] += count
+                if repeats:
+                    resent[end][partner] += repeats
+    all_sent, all_resent = sent.total() / 2, sum(each.total() for each in resent.values()) / 2
+    for machine, each in resent.items():
+        share = (each.total() - max(each.values())) / max(1, sent[machine])
+        usual = (all_resent - each.total()) / max(1, all_sent - sent[machine])
         if share > max(LOSSY_SHARE, LOSSY_FACTOR * usual):
             yield machine, Cause("link", f"it loses {share:.1%} of its packets, and others {usual:.1%}", 1.0)
 

@@ -208,7 +208,7 @@ class Membership:
             self._moved_at(before, placement, step),
             self._handed_over(before, placement),
         )
-        self.relief.on_begin(self.begin, self._own)
+        self.relief.on_begin(self.begin, self._own, self._ports.now())
         for machine in working_machines(self._setting):
             if self._contacts.hears(machine, self._ports.now()):
                 self._ports.send(machine, self.begin)

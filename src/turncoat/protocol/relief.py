@@ -25,11 +25,13 @@ from turncoat.protocol.timing import Timing
 
 # `Timing` has the cost of a change, and the probation.
 CHANGE_STEPS = 2.0  # that a change costs, if that is more
+LEADER_SHARE = 0.5  # of that, for a leader who makes changes of its own by putting sound machines out
 LEAST_SHARE = 0.1  # by which any relief lengthens a step, since stripes and groups of workers move whole
 TRANSIT_FACTOR = 2.0  # times the usual, for which frames may travel while the slowest of the others do
 LEAST_LOSS = 0.2  # of its speed, from which a machine's gauges count
 BLAME_FACTOR = 4.0  # times their loss, up to which slow transfers are put down to them
 CALM_RATE = 0.5  # at which time without any charge pays a debt off
+MOSTLY = 0.5  # of the time
 FRESH_REPORTS = 4  # for which a host's waits and a cause count
 HUNG_SYNC_S = 1.5  # its workers then wait for their logs, and no seal may come to show them late
 EARLY_SHARE = 0.75  # of its probation, after which a machine comes back with another change
@@ -87,6 +89,7 @@ class Relief:
         self._shares: dict[int, float] = {}  # of the work, by member
         self._burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
         self._usual_input_s = 0.0
+        self._evicted_at = -math.inf
         self.strains: dict[int, float] = {}  # by their gauges, as of the last relief, so that plans hold
         self.out_of_touch: Collection[int] = ()  # in an outage that has yet to be counted
         self.grace_s = 0.0  # as in `Crowding`
@@ -97,8 +100,10 @@ class Relief:
         self._charts = {machine: self._charts.get(machine) or _Chart(now) for machine in machines}
         self._publish()
 
-    def on_begin(self, begin: Begin, homes: Mapping[int, int]) -> None:
+    def on_begin(self, begin: Begin, homes: Mapping[int, int], now: float) -> None:
         """`homes` has how many workers each machine is home to."""
+        if self._shares.keys() - begin.boots.keys() - self.relieved():
+            self._evicted_at = now
         running, stripes = Counter(begin.placement), begin.members[-1].end_stripe
         self._shares = {
             each.machine: max(
@@ -141,7 +146,7 @@ class Relief:
         if (chart := self._charts.get(machine)) is None:  # a very small run leaves it idle
             return
         # One long pause counts as one report, and so do the reports that have piled up behind one cut.
-        reports = FRESH_REPORTS if chart.account.charge > 1 / 2 else 1
+        reports = FRESH_REPORTS if chart.account.charge > MOSTLY else 1
         spell_s = min(now - chart.reported_at, reports * self._timing.vitals_s)
         chart.vitals, chart.reported_at = vitals, now
         awaited_s, chart.awaited_s = chart.awaited_s, 0.0
@@ -150,9 +155,10 @@ class Relief:
         if now - self._stock_at >= self._timing.vitals_s:
             self._take_stock(now)
         self._look_at_disk(machine, chart, vitals, now, step_s, is_excused)
+        misleads = machine == self._leader and self._misleads(now)
         if chart.is_out:  # it has no inputs to time
             chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss=1.0))
-        elif is_excused:
+        elif is_excused and not misleads:
             chart.causes.append(None)
         else:
             input_loss = (
@@ -160,9 +166,9 @@ class Relief:
             )
             chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss))
             has_paused = vitals.over_s > self._timing.vitals_s + max(step_s, self._timing.dead_s)
-            is_missed = has_paused or machine not in self._shares or chart.input_s == math.inf
+            is_missed = has_paused or misleads or machine not in self._shares or chart.input_s == math.inf
             self._charge(machine, vitals, 1.0 if is_missed else awaited_s / vitals.over_s, spell_s, now)
-            if chart.account.debt_s >= self._change_s(step_s):
+            if chart.account.debt_s >= self._change_s(step_s) * (LEADER_SHARE if misleads else 1):
                 self._name(machine, self._blame(chart), "workers", now)
         if self._may_return(machine, now):
             self._let_off([machine], now)
@@ -174,9 +180,9 @@ class Relief:
         self._name(machine, Cause("link", detail, 1.0), "workers", now)
 
     def forgive(self, machines: Iterable[int] = ()) -> None:
-        """Give the work back, to these or to all. Slow is better than stalled."""
-        for machine in machines or self._charts:
-            self._charts[machine].slow = None
+        """Give the work back, to these or to all but the leader, who has it. Slow is better than stalled."""
+        for machine in machines or self._charts.keys() - {self._leader}:
+            self._charts[machine].slow, self._charts[machine].account = None, Account()
         self._publish()
 
     # The rule
@@ -213,6 +219,11 @@ class Relief:
 
     def _change_s(self, step_s: float) -> float:
         return max(self._timing.change_s * self._timing.scale, CHANGE_STEPS * step_s) + self.grace_s
+
+    def _misleads(self, now: float) -> bool:
+        """Whether the leader has just put members out, and its own link may be why. No recovery excuses that."""
+        is_bad = self._charts[self._leader].account.in_transit > MOSTLY or self._causes.packets(self._leader)
+        return bool(is_bad) and now - self._evicted_at < FRESH_REPORTS * self._timing.vitals_s
 
     def _blame(self, chart: _Chart) -> Cause:
         """Frames are slow too while the processor at either end is."""
