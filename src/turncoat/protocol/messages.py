@@ -64,7 +64,7 @@ class Ping(Tagged, frozen=True):
 
 
 class Probe(Tagged, frozen=True):
-    """Times a link. The receiver sends it back."""
+    """Times a link. The receiver sends it back, unless it `is_echo`."""
 
     sent_at: float
     ballast: bytes
