@@ -89,7 +89,7 @@ class Relief:
         self._shares: dict[int, float] = {}  # of the work, by member
         self._burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
         self._usual_input_s = 0.0
-        self._evicted_at = -math.inf
+        self._evicted_at: dict[int, float] = {}
         self.strains: dict[int, float] = {}  # by their gauges, as of the last relief, so that plans hold
         self.out_of_touch: Collection[int] = ()  # in an outage that has yet to be counted
         self.grace_s = 0.0  # as in `Crowding`
@@ -102,8 +102,9 @@ class Relief:
 
     def on_begin(self, begin: Begin, homes: Mapping[int, int], now: float) -> None:
         """`homes` has how many workers each machine is home to."""
-        if self._shares.keys() - begin.boots.keys() - self.relieved():
-            self._evicted_at = now
+        self._evicted_at.update(
+            dict.fromkeys(self._shares.keys() - begin.boots.keys() - self.relieved(), now)
+        )
         running, stripes = Counter(begin.placement), begin.members[-1].end_stripe
         self._shares = {
             each.machine: max(
@@ -209,7 +210,8 @@ class Relief:
 
     def _gain(self, machine: int, charge: float) -> float:
         """The share of the time that its relief would save, alone or with others that are as slow."""
-        share = self._shares.get(machine, 1 / len(self._charts))
+        usual = 1 / (len(self._charts) - len(self.relieved()))  # since those who are only away will be back
+        share = usual * (self._shares[machine] * len(self._shares) if machine in self._shares else 1)
         others = sorted((c.account.charge for m, c in self._charts.items() if m != machine), reverse=True)
         gains, saved = [], 0.0
         for count, each in enumerate([charge, *others][: max(1, self._room())], 1):
@@ -221,9 +223,11 @@ class Relief:
         return max(self._timing.change_s * self._timing.scale, CHANGE_STEPS * step_s) + self.grace_s
 
     def _misleads(self, now: float) -> bool:
-        """Whether the leader has just put members out, and its own link may be why. No recovery excuses that."""
+        """Whether the leader's own link may be why it put out a member that still reports. Nothing excuses it."""
         is_bad = self._charts[self._leader].account.in_transit > MOSTLY or self._causes.packets(self._leader)
-        return bool(is_bad) and now - self._evicted_at < FRESH_REPORTS * self._timing.vitals_s
+        since = now - FRESH_REPORTS * self._timing.vitals_s
+        heard = (since < self._evicted_at.get(m, since) < c.reported_at for m, c in self._charts.items())
+        return bool(is_bad) and any(heard)
 
     def _blame(self, chart: _Chart) -> Cause:
         """Frames are slow too while the processor at either end is."""
