@@ -64,7 +64,7 @@ class Ping(Tagged, frozen=True):
 
 
 class Probe(Tagged, frozen=True):
-    """Times a link. The receiver sends it back, unless it `is_echo`."""
+    """Times a link. The receiver sends it back."""
 
     sent_at: float
     ballast: bytes

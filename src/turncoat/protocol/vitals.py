@@ -1,7 +1,7 @@
 """What a host measures of its own machine and of its waits for the others, for the leader to compare.
 
 A link that has been named carries no steps. So it and the leader's are timed by probes, to one peer after
-another. Every host also sends them full packets, so that a link which passes only small ones falls silent.
+another. Each host also trades full packets with the leader, so that a link which drops those falls silent.
 """
 
 import math
@@ -17,7 +17,7 @@ from turncoat.protocol.timing import Timing
 
 LATE_TICKS = 3  # a shorter gap between ticks is the host's own work
 PROBE_BYTES = 1 << 21  # a capped link may let a burst of 1 MiB pass
-PACKET_BYTES, PACKETS = 9000, 5  # for each report
+PACKET_BYTES, PACKETS = 9000, 2  # for each report
 LOST_REPORTS = 10  # after which a probe is given up
 RECENT_REPORTS, CONGESTED_REPORTS = 20, 3  # among them with losses
 
@@ -63,7 +63,7 @@ class Monitor:
         self._machines = machines  # etcd may still name a leader whose place a spare has taken
         after = sorted(set(machines) - {machine}, key=lambda other: (other < machine, other))
         self._probes = _Probes(timing, ports, after)
-        self._turns, self._packet_at = cycle(after), -math.inf
+        self._packet_at = -math.inf
         self._began_at = ports.now()
         # A host that starts and catches up is not slow.
         self._settled_at = ports.now() + timing.absence_s * timing.scale
@@ -91,10 +91,10 @@ class Monitor:
         leader = lead.leader if lead else None
         if now - self._began_at >= timing.vitals_s and leader is not None and leader in self._machines:
             self._ports.send(leader, self._report(now))
-        if now - self._packet_at >= timing.vitals_s / PACKETS:
-            self._packet_at, peer = now, next(self._turns, None)
-            if peer is not None and hears(peer, now):
-                self._ports.send(peer, Probe(now, bytes(PACKET_BYTES), is_echo=True))
+        is_due = now - self._packet_at >= timing.vitals_s / PACKETS
+        if is_due and leader is not None and leader != self._machine and hears(leader, now):
+            self._packet_at = now
+            self._ports.send(leader, Probe(now, bytes(PACKET_BYTES)))
         links = [each.machine for each in slow if each.part == "link"]
         if links and self._machine in (leader, *links):
             self._probes.send_if_due(lambda m: all(each.machine != m for each in slow) and hears(m, now))
