@@ -6,31 +6,30 @@ from unittest.mock import Mock
 
 import pytest
 
-from turncoat.protocol.link_losses import LinkLosses
-from turncoat.protocol.messages import Vitals
-from turncoat.protocol.ports import Setting
-from turncoat.protocol.relief import Relief
+from tests.protocol.judging import Judging
 from turncoat.protocol.timing import Timing
-from turncoat.spec.schema import Spec
 from turncoat.system.tcp import Segments
 
-CALM_S, CALM_REPORTS, SENT = 0.2, 10, 1000
+CALM_REPORTS, SENT = 10, 1000
 
 
-def named(machines, is_lossy, step_s=2 * CALM_S, reports=20, watched=30):
-    """All that is named, while 5% are lost between some pairs and every probe is quick."""
-    setting = Setting(Spec(workers=16, steps=10), 16, [1] * machines, [0, 1, 2])
-    relief, found = Relief(setting, Timing(), [], 0.0), set()
-    for report in range(CALM_REPORTS + watched):
-        is_struck = CALM_REPORTS <= report < CALM_REPORTS + reports
-        for machine in range(machines):
-            peers = set(range(machines)) - {machine}
-            segments = {peer: (SENT, 50 if is_struck and is_lossy(machine, peer) else 1) for peer in peers}
-            vitals = Vitals(Timing.vitals_s, 0.0, 0.001, 0.001, 0.01, 0.5, 0.001, segments)
-            took_s = CALM_S if report < CALM_REPORTS else step_s
-            relief.on_vitals(machine, vitals, report * Timing.vitals_s, took_s, took_s)
-        found |= {(slow.machine, slow.part) for slow in relief.slow}
-    return found
+def report(judging, is_lossy, costs=True):
+    """5% are lost between some pairs. If that `costs` anything, their frames travel nearly all the time."""
+
+    def gauges(machine):
+        peers = set(judging.machines) - {machine}
+        return {"segments": {peer: (SENT, 50 if is_lossy(machine, peer) else 1) for peer in peers}}
+
+    judging.report(gauges, transit=lambda *pair: 0.95 if costs and is_lossy(*pair) else 0.02)
+
+
+def named(machines, is_lossy, costs=True, reports=20, watched=30):
+    judging = Judging(machines)
+    for count in range(CALM_REPORTS + watched):
+        report(
+            judging, is_lossy if CALM_REPORTS <= count < CALM_REPORTS + reports else lambda *_: False, costs
+        )
+    return judging.found
 
 
 @pytest.mark.parametrize("machines", [3, 4, 8])
@@ -41,15 +40,12 @@ def test_a_lossy_link_is_named_alone(machines, is_lossy):
     assert named(machines, is_lossy, watched=7 if machines == 8 else 6) == {(2, "link")}
 
 
-def test_the_probation_of_a_lossy_link_runs_from_its_last_loss():
-    relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 4, [0, 1, 2]), Timing(), [], 0.0)
-    for report in range(20 + round(Timing.probation_s / Timing.vitals_s)):
-        assert relief.slow or report < 10
-        for machine in range(4):
-            segments = dict.fromkeys(range(4), (SENT, 50 * (machine == 2 and report < 20)))
-            vitals = Vitals(Timing.vitals_s, 0.0, 0.001, 0.001, 0.01, 0.5, 0.001, segments)
-            relief.on_vitals(machine, vitals, report * Timing.vitals_s, CALM_S, CALM_S)
-    assert not relief.slow
+def test_a_lossy_link_is_back_within_a_probation_of_its_last_loss():
+    judging = Judging(4)
+    for count in range(20 + round(Timing.probation_s / Timing.vitals_s)):
+        assert judging.relief.slow or not 10 <= count <= 20
+        report(judging, lambda sender, _, count=count: sender == 2 and count < 20)
+    assert not judging.relief.slow
 
 
 def test_losses_blame_nobody_if_all_share_them_or_only_one_pair_has_them():
@@ -59,16 +55,33 @@ def test_losses_blame_nobody_if_all_share_them_or_only_one_pair_has_them():
 def test_losses_blame_nobody_if_they_are_brief_or_steps_keep_their_pace():
     for reports in (2, 3):
         assert named(4, lambda *pair: 2 in pair, reports=reports) == set()
-    assert named(4, lambda *pair: 2 in pair, step_s=CALM_S) == set()
+    assert named(4, lambda *pair: 2 in pair, costs=False) == set()
 
 
-def test_reports_that_have_piled_up_behind_a_cut_count_the_others_losses_once():
-    losses = LinkLosses(Timing())
-    for machine in range(3):
-        losses.on_vitals(machine, {3: (10, 10)}, 0.0)
+@pytest.mark.parametrize(("bad", "is_dead", "named"), [(0, False, {0}), (0, True, set()), (4, False, set())])
+def test_a_leader_whose_own_link_makes_it_put_out_sound_machines_goes_at_once(bad, is_dead, named):
+    """The recovery that it has caused is no excuse, and its members have no waits to tell of."""
+
+    def gauges(machine):
+        segments = {peer: (SENT, 200 * (bad in (machine, peer))) for peer in range(5) if peer != machine}
+        return {"segments": segments, "recovers": True}
+
+    judging = Judging(5)
+    judging.report(gauges)
+    judging.begin([0, 1, 2, 3])
+    judging.machines = judging.machines[: 5 - is_dead]
+    for _ in range(3):
+        judging.report(gauges)
+    assert judging.relief.relieved() == named
+
+
+def test_reports_that_have_piled_up_behind_a_cut_count_once():
+    judging = Judging(4)
+    report(judging, lambda *pair: 3 in pair)
     for _ in range(8):
-        losses.on_vitals(3, {}, 0.1)
-        assert losses.judge(3, is_named=False) is None
+        judging.now -= Timing.vitals_s
+        report(judging, lambda *pair: 3 in pair)
+    assert judging.found == set()
 
 
 def test_what_is_sent_again_during_a_cut_and_as_it_ends_is_no_loss():

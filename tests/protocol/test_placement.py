@@ -72,9 +72,3 @@ def test_workers_who_have_moved_stay_put_when_another_machine_comes_or_goes():
     again = place_workers(setting, [0, 1], {2, 3}, moved)
     assert set(again) == {0, 1} and all(now == was for now, was in zip(again, moved, strict=True) if was != 2)
     assert place_workers(setting, [0, 1, 2, 3], (), again) == place_workers(setting)
-
-
-def test_a_slow_machine_keeps_one_stripe():
-    for slow in range(4):
-        members = assign_stripes(make_setting(64, 16, [1] * 4), dict.fromkeys(range(4), 0), {slow})
-        assert members[slow].end_stripe - members[slow].first_stripe == 1

@@ -6,39 +6,49 @@ from unittest.mock import Mock
 
 import pytest
 
+from tests.protocol.judging import Judging
 from turncoat.host.health import gauges
 from turncoat.protocol.lead import Lead, Slow
 from turncoat.protocol.messages import Vitals
-from turncoat.protocol.ports import Setting
-from turncoat.protocol.relief import Relief
 from turncoat.protocol.timing import Timing
 from turncoat.protocol.vitals import Monitor
-from turncoat.spec.schema import Spec
 
 Times = namedtuple("Times", "user steal")
 
 
+def only(victim, **gauges):
+    return lambda machine: gauges if machine == victim else {}
+
+
 def test_a_machine_that_is_robbed_of_a_fifth_of_its_processor_is_not_named_for_its_link():
-    relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 4, [0, 1, 2]), Timing(), [], 0.0)
-    well = Vitals(Timing.vitals_s, 0.0, 0.008, 0.012, 0.03, 0.5, 0.001)
-    robbed = Vitals(Timing.vitals_s, 0.2, 0.06, 0.08, 0.12, 0.5, 0.001)
-    for report in range(30):
-        step_s = 0.19 if report < 10 else 0.28
-        for machine in range(4):
-            vitals = robbed if machine == 2 and report >= 10 else well
-            relief.on_vitals(machine, vitals, report * Timing.vitals_s, step_s, step_s)
-    assert [(slow.machine, slow.part) for slow in relief.slow] == [(2, "processor")]
+    judging = Judging(4)
+    for _ in range(20):
+        judging.report(only(2, still=0.2), transit=lambda *pair: 0.75 if 2 in pair else 0.1)
+    assert judging.found == {(2, "processor")}
 
 
-@pytest.mark.parametrize(("still", "input_s", "named"), [(0.3, 0.028, 1), (0.3, 0.015, 0), (0.1, 0.028, 0)])
-def test_a_robbed_machine_whose_inputs_are_slower_loses_its_workers(still, input_s, named):
-    relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 4, [0, 1, 2]), Timing(), [], 0.0)
-    for report in range(12):
-        relief.on_inputs({0: 0.011, 1: 0.012, 2: input_s, 3: 0.011})
-        for machine in range(4):
-            vitals = Vitals(Timing.vitals_s, still if machine == 2 else 0.03, 0.004, 0.006, 0, 0.4, 0.001)
-            relief.on_vitals(machine, vitals, report * Timing.vitals_s, 0.19, 0.19)
-    assert [(slow.machine, slow.taken) for slow in relief.slow] == [(2, "workers")] * named
+@pytest.mark.parametrize(("still", "awaited", "named"), [(0.3, 0.3, 1), (0.3, 0.05, 0), (0.1, 0.9, 0)])
+def test_a_robbed_machine_whose_inputs_are_awaited_loses_its_workers(still, awaited, named):
+    judging = Judging(16)
+    for _ in range(12):
+        judging.relief.on_awaited([2], awaited * Timing.vitals_s)
+        judging.report(only(2, still=still))
+    assert [(slow.machine, slow.taken) for slow in judging.relief.slow] == [(2, "workers")] * named
+
+
+@pytest.mark.parametrize(("machines", "named"), [(3, 0), (16, 1)])
+def test_a_machine_stays_if_its_work_would_cost_the_others_more_than_they_wait_for_it(machines, named):
+    judging = Judging(machines)
+    for _ in range(100):
+        judging.report(only(2, still=0.5), {2: 0.3})
+    assert judging.found == set([(2, "processor")] * named)
+
+
+def test_two_slow_machines_do_not_hide_each_other():
+    judging = Judging(8)
+    for _ in range(8):
+        judging.report(lambda machine: {"still": 0.6 * (machine in (2, 5))}, {2: 0.3, 5: 0.3})
+    assert judging.relief.relieved() == {2, 5}
 
 
 def test_theft_in_pauses_too_short_to_see_counts_as_time_in_which_the_host_did_not_run(monkeypatch, tmp_path):
@@ -62,27 +72,25 @@ def test_theft_in_pauses_too_short_to_see_counts_as_time_in_which_the_host_did_n
 
 @pytest.mark.parametrize(("reports", "is_named"), [(8, False), (30, True)])
 def test_a_host_of_a_large_model_may_stand_still_for_part_of_a_step(reports, is_named):
-    setting = Setting(Spec(workers=16, steps=10), 16, [1] * 4, [0, 1, 2])
-    relief = Relief(setting, Timing.for_size(60_000_000), [], 0.0)
-    for report, machine in itertools.product(range(2 + reports), range(4)):
-        vitals = Vitals(Timing.vitals_s, 0.9 * (machine == 1 and report >= 2), 0.002, 0.002, 0.0, 0.9, 0.001)
-        relief.on_vitals(machine, vitals, report * Timing.vitals_s, 10.0, 10.0)
-    assert bool(relief.slow) == is_named
+    judging = Judging(4, Timing.for_size(60_000_000), step_s=2.0)
+    for _ in range(reports):
+        judging.report(only(1, still=0.9), {1: 0.9})
+    assert bool(judging.relief.slow) == is_named
 
 
 def test_a_slow_sync_with_nothing_to_compare_names_no_disk():
     known = [Slow(machine, "processor", "workers", "") for machine in (3, 4)]
-    relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 5, [0, 1, 2]), Timing(), known, 0.0)
-    relief.on_vitals(0, Vitals(Timing.vitals_s, 0.0, 0.008, 0.012, 0.03, 0.5, 9.0), 0.0, 0.2, 0.2)
+    relief = Judging(5, known=known).relief
+    for report in range(8):
+        relief.on_vitals(0, Vitals(Timing.vitals_s, 0.0, 0.5, 9.0), report * Timing.vitals_s, 0.2)
     assert list(relief.slow) == known and not relief.suspicion(0)
 
 
-@pytest.mark.parametrize("burden", [1.0, 2.0])
-def test_a_machine_is_not_blamed_for_the_time_of_workers_that_it_has_taken_over(burden):
-    relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 5, [0, 1, 2]), Timing(), [], 0.0)
-    relief.burdens = {4: burden}
-    relief.on_inputs({0: 1.0, 1: 1.0, 2: 1.0, 3: 1.0, 4: 2.0})
-    for report, machine in itertools.product(range(10), range(5)):
-        vitals = Vitals(Timing.vitals_s, 0.0, 0.002, 0.002, 0.0, 1.0 if machine == 4 else 0.5, 0.001)
-        relief.on_vitals(machine, vitals, report * Timing.vitals_s, 4.0, 4.0)
-    assert bool(relief.slow) == (burden == 1)
+@pytest.mark.parametrize("gone", [(), (3,)], ids=str)
+def test_a_machine_is_not_blamed_for_the_time_of_workers_that_it_has_taken_over(gone):
+    judging = Judging(8, gone=gone)
+    judging.relief.on_inputs(dict.fromkeys(judging.machines, 1.0) | {7: 2.0})
+    for _ in range(10):
+        judging.relief.on_awaited([7], Timing.vitals_s / 2)
+        judging.report(only(7, busy=1.0))
+    assert bool(judging.relief.slow) == (not gone)

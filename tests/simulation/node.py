@@ -3,6 +3,7 @@
 It assumes of the state machines all that `turncoat.host` does, and fails where that would crash.
 """
 
+import heapq
 import math
 from functools import partial
 from types import SimpleNamespace
@@ -51,6 +52,7 @@ class Node:
         self.hash_snapshot, self.has_input = ledger_calls.hash_snapshot, inputs.has
         self.step_of_input = inputs.step_of
 
+        self._cores_free_at = [0.0] * (scenario.cores or 0)
         self._dismissals = 0
         self._requests = []
         self._borrowed, self.followed = set(), set()  # the last are workers whose momenta are up to date here
@@ -102,6 +104,7 @@ class Node:
         return Readings(
             1.0 if world.slowness[self.machine] > 1 else 0.6,
             world.scenario.disk_s * world.disk_slowness[self.machine],
+            world.stolen[self.machine],
         )
 
     def take_segments(self):
@@ -113,9 +116,14 @@ class Node:
         return 0.0 if machine in world.nodes and world.network.joins(self.machine, machine) else math.inf
 
     def work_s(self, size):
-        """How long something takes here that is `size` times the work of one gradient."""
-        world = self._world
-        return size * world.scenario.gradient_s * world.slowness[self.machine] * (0.5 + world.random.random())
+        """How long `size` times the work of one gradient takes here, with its wait for a core."""
+        world, cores = self._world, self._cores_free_at
+        slowness = world.slowness[self.machine] / (1 - world.stolen[self.machine])
+        took_s = size * world.scenario.gradient_s * slowness * (0.5 + world.random.random())
+        if cores:
+            heapq.heapreplace(cores, end := max(cores[0], self.now()) + took_s)
+            return end - self.now()
+        return took_s
 
     def work(self, size, call, *args):
         self.process.later(self.work_s(size), call, *args)

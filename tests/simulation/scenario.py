@@ -65,6 +65,7 @@ class Scenario:
     latency_s: float
     disk_s: float
     traits: Traits = field(default_factory=Traits)
+    cores: int | None = None  # of each machine. If None, all its work goes side by side
 
     def habits(self, worker, step):
         liar = self.liars.get(worker)

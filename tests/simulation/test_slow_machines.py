@@ -6,13 +6,14 @@ import pytest
 
 from tests.simulation import faults as simulated_faults
 from tests.simulation.faults import Fault
+from tests.simulation.lab import Traits
 from tests.simulation.scenario import FIRST_SLOW_SEED, Scenario, make_scenario
 from tests.simulation.workers import Liar
 from tests.simulation.world import World, simulate
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
 from turncoat.queue.machine.fitness import HUNG_S
-from turncoat.spec.schema import AuditSpec, Spec
+from turncoat.spec.schema import AuditSpec, ExchangeSpec, Spec
 
 MACHINES, WORKERS, FAULT_STEP = 6, 24, 20
 KEEPER, PLAIN = 1, 4
@@ -70,7 +71,8 @@ def test_a_slow_machine_loses_its_workers_and_gets_them_back_once(kind, part, ai
 
 def test_a_long_healthy_past_does_not_count_as_probation():
     run = Watched(26, [Fault("crowd", 200, "Seal", 0, 4.0, PLAIN)])
-    assert run.struck[0][0] > Timing.probation_s and run.named[-1] == [(PLAIN, "processor", "workers")]
+    out_s = run.named.count([(PLAIN, "processor", "workers")]) / 10
+    assert run.struck[0][0] > Timing.probation_s and out_s >= Timing.probation_s
 
 
 @pytest.mark.parametrize("hung", [[0], [1], [0, 1]], ids=str)
@@ -119,6 +121,22 @@ def test_liars_make_no_machine_look_slow_even_if_they_fill_most_of_it(habit):
     run = Watched(10, liars=liars)
     assert run.story == [[]]
     assert all(liars.keys() >= set(record.left_out) for record in run.world.records)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("habits", [("slow",), ("slow", "held")], ids=str)
+def test_one_liar_for_whom_every_step_waits_gets_no_machine_blamed(habits, seed):
+    """Some hosts then wait in an exchange that they began on a guess, and others do not."""
+    spec = Spec(workers=12, steps=10_000, seed=seed, exchange=ExchangeSpec(late="wait"))
+    setting = Setting(spec, 12, [1] * (3 + seed), [0, 1, 2], most_ahead=4, seals_early=True)
+    liars = {11: Liar(habits, 3, 1.0)}
+    scenario = Scenario(seed, setting, Timing(), liars, [], Timing.tick_s, 0.03, 0.01, 0.005)
+    scenario.traits = Traits(learns=seed % 2)
+    world = World(scenario)
+    for _ in range(15):
+        world.clock.run_for(1.0)
+        assert not world.ledger.lead.status.slow
+    assert len(world.records) > 3
 
 
 @pytest.mark.parametrize("kind", ["freeze", "lose_power", "cut_off_minority"])

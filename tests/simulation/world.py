@@ -30,6 +30,7 @@ class World:
         self.nodes = {}  # of the machines whose host is running
         self.lineups = {}  # by machine, the latest change of the setting that its node has heard of
         self.slowness = dict.fromkeys(machines, 1)
+        self.stolen = dict.fromkeys(machines, 0.0)  # the share of the cores' time
         self.disk_slowness = dict.fromkeys(machines, 1)
         self.stopped_workers, self.stopped_referees = Counter(), Counter()
         self._down, self._saved_inputs = Counter(), {}

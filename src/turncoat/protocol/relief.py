@@ -29,12 +29,13 @@ LEADER_SHARE = 0.5  # of that, for a leader who makes changes of its own by putt
 LEAST_SHARE = 0.1  # by which any relief lengthens a step, since stripes and groups of workers move whole
 TRANSIT_FACTOR = 2.0  # times the usual, for which frames may travel while the slowest of the others do
 LEAST_LOSS = 0.2  # of its speed, from which a machine's gauges count
+CROWDED_LOSS = 7 / 8  # likewise on crowded cores, where sound hosts differ widely and frames wait for a core
 BLAME_FACTOR = 4.0  # times their loss, up to which slow transfers are put down to them
 CALM_RATE = 0.5  # at which time without any charge pays a debt off
 MOSTLY = 0.5  # of the time
 FRESH_REPORTS = 4  # for which a host's waits and a cause count
 HUNG_SYNC_S = 1.5  # its workers then wait for their logs, and no seal may come to show them late
-EARLY_SHARE = 0.75  # of its probation, after which a machine comes back with another change
+EARLY_SHARE = 0.75  # of the debt or the probation, from which a machine goes or comes with another
 RESTED_PROBATIONS = 10  # after which a machine's past is forgotten
 
 
@@ -123,7 +124,7 @@ class Relief:
 
     def ailing(self) -> set[int]:
         """Those who have lately cost more than their share, and still show a cause."""
-        return {m for m, chart in self._charts.items() if chart.account.debt_s and _strong(chart.causes[-1])}
+        return {m for m, chart in self._charts.items() if chart.account.debt_s and self._explained(chart)}
 
     def suspicion(self, machine: int) -> float:
         return chart.account.debt_s if (chart := self._charts.get(machine)) else 0.0
@@ -169,8 +170,11 @@ class Relief:
             has_paused = vitals.over_s > self._timing.vitals_s + max(step_s, self._timing.dead_s)
             is_missed = has_paused or misleads or machine not in self._shares or chart.input_s == math.inf
             self._charge(machine, vitals, 1.0 if is_missed else awaited_s / vitals.over_s, spell_s, now)
-            if chart.account.debt_s >= self._change_s(step_s) * (LEADER_SHARE if misleads else 1):
-                self._name(machine, self._blame(chart), "workers", now)
+            change_s = self._change_s(step_s)
+            if chart.account.debt_s >= change_s * (LEADER_SHARE if misleads else 1):
+                nearly = [m for m, c in self._charts.items() if c.account.debt_s >= EARLY_SHARE * change_s]
+                for each in machine, *nearly:
+                    self._name(each, self._blame(self._charts[each]), "workers", now)
         if self._may_return(machine, now):
             self._let_off([machine], now)
 
@@ -194,19 +198,23 @@ class Relief:
         others = [(c.vitals, c.transit) for c in fresh if c.vitals and c.vitals.waited.transits_s]
         in_rounds = _middle(v.waited.stragglers_s.get(machine, 0.0) / v.over_s for v, _ in others)
         outward = _middle(v.waited.transits_s.get(machine, 0.0) / v.over_s for v, _ in others)
-        # Of two, either could be the cause.
-        usual = _middle(transit for _, transit in others) if len(others) > 1 else math.inf
+        is_telling = len(others) > 1 and not self.grace_s  # of two, either could be the cause
+        usual = _middle(transit for _, transit in others) if is_telling else math.inf
         in_transit = max(0.0, max(outward, chart.transit) - TRANSIT_FACTOR * usual)
         workers = (
             vitals.waited.workers_s / vitals.over_s
         )  # both the hosts and the leader have waited for those
         waited = max(in_rounds, for_inputs + max(0.0, in_rounds - workers))
-        explained = _strong(chart.causes[-1])
+        explained = self._explained(chart)
         charge = min(1.0, max(in_transit, min(waited, explained)))
         debt_s = max(
             0.0, chart.account.debt_s + spell_s * (self._gain(machine, charge) if charge else -CALM_RATE)
         )
         chart.account = Account(in_rounds, in_transit, for_inputs, explained, charge, debt_s)
+
+    def _explained(self, chart: _Chart) -> float:
+        loss = cause.loss if (cause := chart.causes[-1]) else 0.0
+        return loss if loss >= (CROWDED_LOSS if self.grace_s else LEAST_LOSS) else 0.0
 
     def _gain(self, machine: int, charge: float) -> float:
         """The share of the time that its relief would save, alone or with others that are as slow."""
@@ -220,10 +228,10 @@ class Relief:
         return max(gains)
 
     def _change_s(self, step_s: float) -> float:
-        return max(self._timing.change_s * self._timing.scale, CHANGE_STEPS * step_s) + self.grace_s
+        return max(self._timing.change_s * self._timing.scale, CHANGE_STEPS * step_s)
 
     def _misleads(self, now: float) -> bool:
-        """Whether the leader's own link may be why it put out a member that still reports. Nothing excuses it."""
+        """Whether the leader's own link may be why it put out a member that still reports."""
         is_bad = self._charts[self._leader].account.in_transit > MOSTLY or self._causes.packets(self._leader)
         since = now - FRESH_REPORTS * self._timing.vitals_s
         heard = (since < self._evicted_at.get(m, since) < c.reported_at for m, c in self._charts.items())
@@ -299,7 +307,3 @@ class Relief:
 
 def _middle(values: Iterable[float]) -> float:
     return statistics.median_low([*values] or [0.0])
-
-
-def _strong(cause: Cause | None) -> float:
-    return cause.loss if cause and cause.loss >= LEAST_LOSS else 0.0
