@@ -3,6 +3,8 @@
 On 16 machines one link capped at 200 Mbit/s left a run 19% of its speed, and put healthy machines out in 7 of 22 steps. On one
 computer, a machine that ran an eighth of the time left 19 to 29%. It was never silent for long enough to be evicted.
 
+This is the design of 0.4.0 to 0.8.0. [One rule on cost](relief-by-cost.md) has replaced its signs, trials and probes. The limits on silences still hold.
+
 ## The signal
 
 Every exchange waits for everyone, so all hosts finish each phase together and their own times say nothing.

@@ -5,4 +5,4 @@
 - **Cause:** the partition delayed everybody's probes, so every link was on trial. A verdict needs a witness that is not, and a machine whose link is in doubt stays out.
 - **Fix:** a trial lapses after six reports without probes to compare.
 - **Cost:** none.
-- **Test:** tests/protocol/test_link_trials.py, and that seed in tests/simulation/test_seeds.py.
+- **Test:** that seed in tests/simulation/test_seeds.py. [Trials have since gone](../relief-by-cost.md).

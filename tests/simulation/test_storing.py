@@ -1,12 +1,14 @@
 """A step whose inputs take long to reach the keepers."""
 
 from functools import partial
+from itertools import pairwise
 
 import pytest
 
 from tests.simulation.ledger_calls import LedgerCalls
 from tests.simulation.scenario import Scenario
-from tests.simulation.world import simulate
+from tests.simulation.test_recovery import commit_times
+from tests.simulation.world import WATCH_S, simulate
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
@@ -16,10 +18,9 @@ MARK = 3
 TAKES_S = 15
 
 
+@pytest.mark.usefixtures("slow_steps")
 @pytest.mark.parametrize("moving", [True, False])
-def test_it_is_sealed_again_only_if_they_stop_moving(request, monkeypatch, moving):
-    if moving:
-        request.getfixturevalue("slow_steps")
+def test_it_is_sealed_again_only_if_they_stop_moving(monkeypatch, moving):
     store, tickets, slowed = LedgerCalls.store, set(), set()
 
     def slowly(self, propose, keeper, version, *rest):
@@ -38,6 +39,9 @@ def test_it_is_sealed_again_only_if_they_stop_moving(request, monkeypatch, movin
     monkeypatch.setattr(LedgerCalls, "store", slowly)
     spec = Spec(workers=8, steps=5, audit=AuditSpec(peers=2, spot=1), storage=StorageSpec(inputs_every=MARK))
     setting = Setting(spec, 8, [1] * 4, [0, 1, 2])
-    world = simulate(Scenario(0, setting, Timing(), {}, [], Timing.tick_s, 0.04, 0.001, 0.003))
+    events, scenario = [], Scenario(0, setting, Timing(), {}, [], Timing.tick_s, 0.04, 0.001, 0.003)
+    world = simulate(scenario, lambda time, actor, details: events.append((time, *details)))
+    gap_s = max(after - before for before, after in pairwise(commit_times(events)))
+    assert moving or gap_s < Timing().stuck_s + WATCH_S
     assert Timing().stuck_s < TAKES_S
     assert (len(world.records), len(tickets)) == (5, 1 if moving else 2)

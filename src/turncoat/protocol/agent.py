@@ -356,7 +356,7 @@ class Agent:
         if self._took_part or waited_s > self._timing.muster_s:
             return True
         unheard = self._contacts.unheard(now)
-        lacks_links = any(ping.deaf for ping in self._contacts.pings.values())
+        lacks_links = any(ping.deaf for ping in self._contacts.listed.values())
         haste = min(1.0, self._timing.scale / 2) if self._setting.leaving else 1.0  # all restart together
         if (unheard or lacks_links) and waited_s < haste * self._timing.muster_unheard_s:
             return False

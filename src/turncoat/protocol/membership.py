@@ -127,8 +127,12 @@ class Membership:
         if waiting and self.begin and self.has_enough_workers():
             barred = barred | waiting
         staying = {machine: boot for machine, boot in staying.items() if machine not in barred}
-        boots = self._contacts.connected(staying, now, admit, self.relief.suspicion)
+        boots = self._contacts.connected(staying, now, admit, self._suspicion)
         return {machine: boot for machine, boot in boots.items() if machine not in barred}
+
+    def _suspicion(self, machine: int) -> float:
+        """Of two that cannot hear each other, the one with the workers stays, or they would never settle."""
+        return self.relief.suspicion(machine) + (machine not in self._running)
 
     def _recall_if_needed(self, boots: Boots) -> None:
         """If the next step would have to await a replay, the machines that are in reserve step in."""

@@ -168,7 +168,8 @@ class Relief:
             )
             chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss))
             has_paused = vitals.over_s > self._timing.vitals_s + max(step_s, self._timing.dead_s)
-            is_missed = has_paused or misleads or machine not in self._shares or chart.input_s == math.inf
+            cannot_join = machine not in self._shares and self._explained(chart) > MOSTLY
+            is_missed = has_paused or misleads or cannot_join or chart.input_s == math.inf
             self._charge(machine, vitals, 1.0 if is_missed else awaited_s / vitals.over_s, spell_s, now)
             change_s = self._change_s(step_s)
             if chart.account.debt_s >= change_s * (LEADER_SHARE if misleads else 1):
@@ -241,7 +242,7 @@ class Relief:
         """Frames are slow too while the processor at either end is."""
         causes = sorted(filter(None, chart.causes), key=lambda cause: cause.loss)[-2:]
         in_transit = min(1.0, chart.account.in_transit)
-        if causes and BLAME_FACTOR * causes[0].loss >= in_transit:
+        if causes and BLAME_FACTOR * causes[0].loss >= in_transit and causes[-1].loss >= LEAST_LOSS / 2:
             return causes[-1]
         return Cause("link", f"steps wait for its transfers {in_transit:.0%} of the time", in_transit)
 

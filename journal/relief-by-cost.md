@@ -1,0 +1,57 @@
+# When does it pay to take the work off a machine?
+
+In the main job on 16 virtual machines, relief kept 5 out on average, and the job ran a third slower than short runs that had lost none.
+[The old design](slow-machines.md) had 65 thresholds on causes. It relieved a robbed machine that delayed nobody, and never counted what the others then had to do.
+
+## The rule
+
+protocol/relief.py has it, with its constants. exchange/waits.py measures, and protocol/causes.py compares the gauges.
+
+- **The wait.** Once half of the others have been heard in a round, the j that are missing are each charged 1/j of the time. The median host's figure counts. The leader does the
+  same for inputs. Only the latest ticket counts, since no step awaits the checks of an earlier one. A machine that is out of the attempt, or lacks half of its inputs, is awaited all the time.
+- **Its cap.** That counts only up to the share of its speed that the machine's own gauges say it has lost, and not at all below a fifth.
+- **The link.** Each frame carries its sender's time, and the quickest frame sets the offset of the clocks. A machine is charged the time in which frames to it, or from it, travel, beyond twice the usual.
+- **The debt** grows by the charge less the others' extra share, which is the machine's share of the work and at least 10%. Machines that are as slow count as a group. At 1 s, or two steps, it goes.
+- **The return** comes after 7 s, doubling, once the cause no longer shows.
+
+A leader's `phases.jsonl` has each machine's `accounts` under `vitals`: the shares `in_rounds`, `in_transit`, `for_inputs`, `explained` and `charge`, and the debt in seconds.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| No relief | One machine that lost 47% was last in two thirds of the rounds, and the others waited 30 to 50% of the time for it |
+| The quick variant (d4231e0c): no least toll, and at most an eighth out for processors | Timed on real machines, and taken out again |
+| Charge only the last sender, since the last but one | Not built. Two robbed machines hide each other |
+| **Stragglers share the wait, capped by gauges, and links are timed by their frames** | Chosen |
+
+In the simulator, whose machines now have cores, 16 machines lose 5 to 16%, and every 2 to 4 s two others lose 30 to 50% (tests/simulation/test_theft.py, four seeds):
+
+| | Steps | Machines out |
+| --- | --- | --- |
+| No relief | 121, 105, 138, 134 | |
+| 0.8.0's | 123, 104, 135, 132 | 0.8, 1.2, 1.6, 0.3 |
+| No relief, beside the new code's messages | 123, 104, 137, 134 | |
+| The rule | 123, 104, 137, 134 | 0 |
+
+The simulator's changes are cheaper than real ones, which cost a step of 0.25 to 0.4 s to go and one of 0.55 to 0.8 s to return.
+
+## What the pure rule could not do
+
+| Guess | What happened | What was kept or added |
+| --- | --- | --- |
+| Waits show a narrow link | Its frames leave in turn, so each receiver becomes a straggler too. A link that left 30% of the speed was charged 6% | The time in transit, which was 90 to 100% there |
+| Time in transit is all cost | A shared link was charged 15 to 30% and cost next to nothing | Only what is beyond twice the usual counts |
+| A wait is the host's own once its workers' time is subtracted | One slow held worker left hosts waiting for each other in different guesses, and a sound machine was relieved (seed 10000032) | No wait counts without a cause. So an older processor with idle cores stays, as it did before |
+| A machine can simply be tried again | Not built: each try on a narrow link costs seconds, and its workers miss steps | The gauges put the try off. A named link and the leader's send probes of 2 MiB |
+| No other probes are needed | A link that drops only large packets went on pinging, and each step took 3 s | A probe of 9 kB to the leader, four times a second. Sent to all peers in turn, it got the wrong end of a pair put out in 4 of 24 seeds |
+| Crowded cores charge nobody | Two of eight sound machines were named | Their higher bar of 7/8 |
+| One report is a bounded charge | A pause showed twice: as theft, and then as late frames | A first report counts for 0.5 s, and reports that pile up count once |
+| The others judge a slow leader | [It puts them out first](bugs/narrow-leader-stalls-job.md) | Half the price, and no excuse |
+
+The count of outages and the hung disk stay as they were. The stage in which a machine lost only its stripes is gone: most of a robbed machine's delay
+is its workers', and it cost an attempt of its own. A mild slowness is now relieved later than before: a step that is a third longer, after about 5 s and not 2.5.
+
+## Not tried
+
+Taking only some of a machine's workers. A longer first probation, though an idle machine shows little theft and has come back three times in vain.
