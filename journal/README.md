@@ -127,6 +127,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [preview-and-seal](preview-and-seal.md) | How does what an attack saw follow from what was admitted? |
 | [crowded-cores](crowded-cores.md) | Why did elections and replays feed each other on crowded cores? |
 | [slow-machines](slow-machines.md) | How is a slow machine told from the healthy ones that wait for it? |
+| [relief-by-cost](relief-by-cost.md) | When does it pay to take the work off a machine? |
 | [bad-disks](bad-disks.md) | What does a hung, dead or full disk cost a job, and whose error is it? |
 | [fair-share](fair-share.md) | How do workers get a share of the cores, and still run behind their host? |
 | [late-steps](late-steps.md) | Where does a fault's time go on real machines, and what was wasted? |

@@ -44,6 +44,7 @@ The simulator's changes are cheaper than real ones, which cost a step of 0.25 to
 | Time in transit is all cost | A shared link was charged 15 to 30% and cost next to nothing | Only what is beyond twice the usual counts |
 | A wait is the host's own once its workers' time is subtracted | One slow held worker left hosts waiting for each other in different guesses, and a sound machine was relieved (seed 10000032) | No wait counts without a cause. So an older processor with idle cores stays, as it did before |
 | A machine can simply be tried again | Not built: each try on a narrow link costs seconds, and its workers miss steps | The gauges put the try off. A named link and the leader's send probes of 2 MiB |
+| Theft shows on a machine that is out | It hardly does. On real machines 17 returns in 3,000 steps nearly all failed, at 2.5 s each, which was 9% of the run | Theft as a share of the time that it wants puts the try off. A failed try ends at 0.3 of the price and doubles the wait twice, which the next leader knows |
 | No other probes are needed | A link that drops only large packets went on pinging, and each step took 3 s | A probe of 9 kB to the leader, four times a second. Sent to all peers in turn, it got the wrong end of a pair put out in 4 of 24 seeds |
 | Crowded cores charge nobody | Two of eight sound machines were named | Their higher bar of 7/8 |
 | One report is a bounded charge | A pause showed twice: as theft, and then as late frames | A first report counts for 0.5 s, and reports that pile up count once |
@@ -54,4 +55,4 @@ is its workers', and it cost an attempt of its own. A mild slowness is now relie
 
 ## Not tried
 
-Taking only some of a machine's workers. A longer first probation, though an idle machine shows little theft and has come back three times in vain.
+Taking only some of a machine's workers, and warming a returning host's workers before its first step.

@@ -94,3 +94,26 @@ def test_a_machine_is_not_blamed_for_the_time_of_workers_that_it_has_taken_over(
         judging.relief.on_awaited([7], Timing.vitals_s / 2)
         judging.report(only(7, busy=1.0))
     assert bool(judging.relief.slow) == (not gone)
+
+
+def out_s(judging, gauges):
+    """Until machine 2 is relieved, and then until it is back."""
+    times = [judging.now]
+    while not judging.relief.slow:
+        judging.report(only(2, still=0.4, stolen=0.4, busy=0.7), {2: 0.4})
+    times.append(judging.now)
+    while judging.relief.slow and judging.now < times[1] + 200:
+        judging.report(only(2, **gauges))
+    return times[1] - times[0], judging.now - times[1]
+
+
+def test_an_idle_machine_stays_out_while_it_is_denied_much_of_the_little_time_that_it_wants():
+    assert out_s(Judging(16), {"still": 0.06, "stolen": 0.06, "busy": 0.1})[1] == 200
+    assert out_s(Judging(16), {"still": 0.02, "stolen": 0.02, "busy": 0.1})[1] == Timing.probation_s
+
+
+def test_a_try_of_a_machine_that_is_still_robbed_is_short_and_ever_rarer_also_under_the_next_leader():
+    judging = Judging(16)
+    (first_s, *tries_s), outs_s = zip(*(out_s(judging, {}) for _ in range(3)), strict=True)
+    assert outs_s == (7.0, 28.0, 112.0) and 2 * max(tries_s) < first_s
+    assert out_s(Judging(16, known=[Slow(2, "processor", "workers", "", doublings=2)]), {}) == (0.0, 28.0)

@@ -5,8 +5,8 @@ etcd's own elections are not simulated, so on real machines they come on top.
 
 from collections import Counter
 from itertools import chain, pairwise, product
-from statistics import mean
 from random import Random
+from statistics import mean
 
 import pytest
 

@@ -15,6 +15,7 @@ from turncoat.protocol.messages import Vitals
 
 FULL, SPARE = 0.9, 0.8  # shares of their time for which a crowded machine's cores are busy, and the others'
 BUSY_FACTOR = 2.5  # or so many times the others'
+IDLE_LOSS, LEAST_BUSY = 1 / 3, 0.05  # of the time that an idle machine wants, if it wants so much
 SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05  # times the others', and of a step
 LOSSY_SHARE, LOSSY_FACTOR = 0.01, 5.0  # of its packets, and times the others' share
 ECHO_FACTOR, ECHO_S = 1.5, 0.01  # times the leader's round trip, and so much more
@@ -32,14 +33,17 @@ class Causes:
         self._keepers = keepers
         self._all: Mapping[int, Vitals] = {}
         self._usual: tuple[float, float] | None = None  # `still` and `busy`
+        self._usual_withheld = 1.0
         self._lossy: deque[dict[int, Cause]] = deque(maxlen=LOOKS)  # an idle link loses some now and then
         self._echoes_s = defaultdict[int, deque[float]](lambda: deque(maxlen=LOOKS))
 
     def take_stock(self, latest: Mapping[int, Vitals], slow: Collection[int]) -> None:
         """Of two machines, either could be the odd one."""
         self._all, self._usual = latest, None
-        if len(latest) > 2 and (well := [(v.still, v.busy) for m, v in latest.items() if m not in slow]):
-            stills, busies = zip(*well, strict=True)
+        well = [(v.still, v.busy, _withheld(v)) for m, v in latest.items() if m not in slow]
+        if len(latest) > 2 and well:
+            stills, busies, withheld = zip(*well, strict=True)
+            self._usual_withheld = statistics.median(withheld)
             self._usual = statistics.median(stills), statistics.median(busies)
         self._lossy.appendleft(dict(_lossy(latest)) if self._usual else {})
 
@@ -66,6 +70,11 @@ class Causes:
         usual_s = statistics.median(alike or others.values() or [math.inf])
         is_slow = vitals.sync_s > SYNC_FACTOR * usual_s
         return Cause("disk", _beside("a sync takes", vitals.sync_s, usual_s), loss) if is_slow else None
+
+    def theft(self, vitals: Vitals) -> Cause | None:
+        """An idle machine loses little of all time, but much of the time that it wants."""
+        loss = 1 - (1 - _withheld(vitals)) / (1 - self._usual_withheld) if self._usual_withheld < 1 else 0.0
+        return Cause("processor", "its hypervisor withholds its cores", loss) if loss >= IDLE_LOSS else None
 
     def packets(self, machine: int) -> Cause | None:
         return next((each[machine] for each in self._lossy if machine in each), None)
@@ -109,6 +118,11 @@ def _lossy(latest: Mapping[int, Vitals]) -> Iterator[tuple[int, Cause]]:
         usual = (all_resent - each.total()) / max(1, all_sent - sent[machine])
         if share > max(LOSSY_SHARE, LOSSY_FACTOR * usual):
             yield machine, Cause("link", f"it loses {share:.1%} of its packets, and others {usual:.1%}", 1.0)
+
+
+def _withheld(vitals: Vitals) -> float:
+    """Stolen time counts as busy."""
+    return vitals.stolen / max(vitals.busy, vitals.stolen, LEAST_BUSY)
 
 
 def _beside(what: str, own_s: float, usual_s: float) -> str:

@@ -17,13 +17,14 @@ _TAKEN = {
 }
 
 
-class Slow(Struct, frozen=True):
+class Slow(Struct, frozen=True, omit_defaults=True):
     """A slow machine, what is slow about it, and what work has been taken off it."""
 
     machine: int
     part: Part
     taken: Taken
     detail: str  # what was measured
+    doublings: int = 0  # of its probation
 
     def __str__(self) -> str:
         return f"machine {self.machine} has a slow {self.part} ({self.detail}){_TAKEN[self.taken]}"

@@ -89,8 +89,9 @@ class Vitals(Tagged, frozen=True):
     waited: Waited = Waited()
     echo_s: float = 0.0  # the quickest round trip of its probes, if it sent any
     segments: dict[int, tuple[int, int]] = {}  # as from `Ports.take_segments`
-    recovers: bool = False  # this and the next are `Readings` too
+    recovers: bool = False  # this and the rest are `Readings` too
     reads_history: bool = False
+    stolen: float = 0.0
 
 
 # From the leader to hosts

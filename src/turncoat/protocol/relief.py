@@ -26,6 +26,7 @@ from turncoat.protocol.timing import Timing
 # `Timing` has the cost of a change, and the probation.
 CHANGE_STEPS = 2.0  # that a change costs, if that is more
 LEADER_SHARE = 0.5  # of that, for a leader who makes changes of its own by putting sound machines out
+RETRIAL_SHARE = 0.3  # likewise for a machine that is back and still robbed. Its probation then doubles twice
 LEAST_SHARE = 0.1  # by which any relief lengthens a step, since stripes and groups of workers move whole
 TRANSIT_FACTOR = 2.0  # times the usual, for which frames may travel while the slowest of the others do
 LEAST_LOSS = 0.2  # of its speed, from which a machine's gauges count
@@ -64,7 +65,7 @@ class _Chart:
     bad_syncs: int = 0  # reports in a row
     slow: Slow | None = None
     changed_at: float = -math.inf  # when it was last named or let off
-    times: int = 0  # that it has been named, without a long rest between
+    times: int = 0  # that it has been named without a long rest between, with failed tries twice
 
     @property
     def loss(self) -> float:
@@ -85,7 +86,7 @@ class Relief:
         self._charts = {machine: _Chart(now) for machine in working_machines(setting)}
         for slow in known:
             if slow.machine in self._charts:
-                self._charts[slow.machine] = _Chart(now, slow=slow, changed_at=now, times=1)
+                self._charts[slow.machine] = _Chart(now, slow=slow, changed_at=now, times=1 + slow.doublings)
         self._causes = Causes(setting.keepers)
         self._shares: dict[int, float] = {}  # of the work, by member
         self._burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
@@ -159,7 +160,9 @@ class Relief:
         self._look_at_disk(machine, chart, vitals, now, step_s, is_excused)
         misleads = machine == self._leader and self._misleads(now)
         if chart.is_out:  # it has no inputs to time
-            chart.causes.append(self._causes.worst(machine, vitals, step_s, input_loss=1.0))
+            chart.causes.append(
+                self._causes.theft(vitals) or self._causes.worst(machine, vitals, step_s, 1.0)
+            )
         elif is_excused and not misleads:
             chart.causes.append(None)
         else:
@@ -172,7 +175,8 @@ class Relief:
             is_missed = has_paused or misleads or cannot_join or chart.input_s == math.inf
             self._charge(machine, vitals, 1.0 if is_missed else awaited_s / vitals.over_s, spell_s, now)
             change_s = self._change_s(step_s)
-            if chart.account.debt_s >= change_s * (LEADER_SHARE if misleads else 1):
+            share = RETRIAL_SHARE if self._is_still_robbed(chart, now) else LEADER_SHARE if misleads else 1
+            if chart.account.debt_s >= share * change_s:
                 nearly = [m for m, c in self._charts.items() if c.account.debt_s >= EARLY_SHARE * change_s]
                 for each in machine, *nearly:
                     self._name(each, self._blame(self._charts[each]), "workers", now)
@@ -238,6 +242,11 @@ class Relief:
         heard = (since < self._evicted_at.get(m, since) < c.reported_at for m, c in self._charts.items())
         return bool(is_bad) and any(heard)
 
+    def _is_still_robbed(self, chart: _Chart, now: float) -> bool:
+        """Just after its return. Theft hardly shows on an idle machine, so most such tries fail."""
+        is_tried = chart.times and not chart.slow and now - chart.changed_at < 2 * self._timing.probation_s
+        return bool(is_tried and chart.vitals and chart.vitals.stolen >= LEAST_LOSS)
+
     def _blame(self, chart: _Chart) -> Cause:
         """Frames are slow too while the processor at either end is."""
         causes = sorted(filter(None, chart.causes), key=lambda cause: cause.loss)[-2:]
@@ -268,8 +277,8 @@ class Relief:
         has_room = self._room() + (len(self._charts) == 2 and cause.part == "disk") > 0
         if chart.is_out or (chart.slow.taken == taken if chart.slow else not has_room):
             return
-        chart.times += not chart.slow
-        chart.slow, chart.changed_at = Slow(machine, cause.part, taken, cause.detail), now
+        chart.times += (not chart.slow) + self._is_still_robbed(chart, now)
+        chart.slow, chart.changed_at = Slow(machine, cause.part, taken, cause.detail, chart.times - 1), now
         if taken == "workers":
             chart.account = Account()
             self._causes.forget(machine)

@@ -114,6 +114,7 @@ class Monitor:
             self._ports.take_segments(),
             readings.recovers,
             readings.reads_history,
+            readings.stolen,
         )
         self._began_at, self._still_s = now, 0.0
         sent, resent = (sum(counts[each] for counts in vitals.segments.values()) for each in (0, 1))
