@@ -8,7 +8,7 @@ In the main job on 16 virtual machines, relief kept 5 out on average, and the jo
 protocol/relief.py has it, with its constants. exchange/waits.py measures, and protocol/causes.py compares the gauges.
 
 - **The wait.** Once half of the others have been heard in a round, the j that are missing are each charged 1/j of the time. The median host's figure counts. The leader does the
-  same for inputs. Only the latest ticket counts, since no step awaits the checks of an earlier one. A machine that is out of the attempt, or lacks half of its inputs, is awaited all the time.
+  same for inputs. Only the latest ticket counts, since no step awaits the checks of an earlier one, until those have waited for a whole report. A machine that is out of the attempt, or lacks half of its inputs, is awaited all the time.
 - **Its cap.** That counts only up to the share of its speed that the machine's own gauges say it has lost, and not at all below a fifth.
 - **The link.** Each frame carries its sender's time, and the quickest frame sets the offset of the clocks. A machine is charged the time in which frames to it, or from it, travel, beyond twice the usual.
 - **The debt** grows by the charge less the others' extra share, which is the machine's share of the work and at least 10%. Machines that are as slow count as a group. At 1 s, or two steps, it goes.
@@ -52,6 +52,18 @@ The simulator's changes are cheaper than real ones, which cost a step of 0.25 to
 
 The count of outages and the hung disk stay as they were. The stage in which a machine lost only its stripes is gone: most of a robbed machine's delay
 is its workers', and it cost an attempt of its own. A mild slowness is now relieved later than before: a step that is a third longer, after about 5 s and not 2.5.
+
+## What other luck showed
+
+New messages give every seed of the simulator other times. Five tests then failed.
+
+| Case | Cause | Change |
+| --- | --- | --- |
+| Seed 6000117 | Of two machines that cannot hear each other, each attempt could keep the one without workers | The one with workers stays |
+| Seed 6000257 | A run waited 8 s at its start for the links of a machine that it leaves idle | It does not |
+| Seed 6000161, starved | One piece of work takes 5 to 16 s on a machine that is 11 times as slow. The old code broke Live in 22 of 30 such draws | Live allows the time that slowness adds to that piece. It also showed that waits in checks, and reports without a frame, were not charged |
+| The limits on a return | They were each case's own draw. The mean of 120 cases was 3.30 s before, and is 3.31 | The same limits, paired in order of size, and one on the mean |
+| A store that stops moving | It is sealed again after 10 s, so Live's 10 s held only between two of its looks | The gap is asserted, under 10.25 s |
 
 ## Not tried
 

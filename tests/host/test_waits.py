@@ -47,6 +47,16 @@ def test_a_wait_for_the_one_that_decides_or_in_a_step_that_is_passed_is_nobodys(
     assert not any(host.mailbox.take_waits().stragglers_s.values())
 
 
+def test_a_check_that_has_waited_for_a_whole_report_holds_the_steps_up(host):
+    host.mailbox.get(FIRST, 0, "", [1, 2], least=0)
+    host.put(0.0, 1)
+    host.mailbox.open(NEXT)
+    waits_s = []
+    for host.now in 1.0, 2.0, 3.0:
+        waits_s.append(host.mailbox.take_waits().stragglers_s.get(2, 0.0))
+    assert waits_s == [0.0, 0.0, 1.0]
+
+
 @pytest.mark.parametrize("lag_s", [-1000.0, 0.0, 1000.0])
 def test_frames_are_timed_whatever_the_senders_clock_says_and_side_by_side_they_count_once(host, lag_s):
     for time, sent_at in (1.0, 1.0), (4.0, 2.0), (5.0, 2.0):

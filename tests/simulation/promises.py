@@ -277,6 +277,11 @@ class Live(Checker):
         if self.world.scenario.needs_slow_workers:
             self._slow_until = max(self._slow_until, self.world.clock.now + wait_s)
 
+    def on_slowed(self, more_s):
+        """So is a slow machine, for the time that it adds to a starved thread's work."""
+        if more_s:
+            self._slow_until = max(self._slow_until, self.world.clock.now + more_s)
+
     def on_decided(self, ticket, decision):
         """Members who differ wait for each other until the leader gives the attempt up."""
         first = self.decisions.setdefault(ticket, decision)

@@ -155,8 +155,10 @@ class Stepping:
         sealed.on_built(built)
         if self._scenario.traits.awaits_lull:
             yield from self._threads.sleep(MOST_WAIT_S * world.random.random())
-        if self._scenario.traits.starved:
-            yield self._scenario.traits.starved
+        if starved := self._scenario.traits.starved:
+            slowness = world.slowness[self._threads._node.machine]
+            world.live.on_slowed(starved * self._scenario.gradient_s * (slowness - 1))
+            yield starved
         if not owners_go_first:
             yield from _gather(group, "owners", []) if exchange == "sums" else ()
             sealed.on_combined(slices, own)

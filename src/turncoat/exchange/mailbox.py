@@ -63,6 +63,11 @@ class _Box:
         if self.purposes.setdefault(call, purpose) != purpose:
             self.odd_from = min(self.odd_from, call)
 
+    def stragglers(self) -> list[int]:
+        """A call that awaits one machine, such as the one that decides for all, has none."""
+        has_heard_half = self.call is not None and len(self.missing) <= self.heard[self.call]
+        return [machine for _, machine in self.missing] if has_heard_half else []
+
     def is_at_odds(self, call: int, purpose: str) -> bool:
         """What follows a request differs if that does, which is for its caller to say."""
         return self.odd_from <= call if purpose == REQUEST else self.odd_from < math.inf
@@ -73,6 +78,8 @@ class Mailbox:
         self._changed = threading.Condition()
         self._boxes: dict[Ticket, _Box] = defaultdict(_Box)
         self._latest = _Box()  # that was opened
+        self._overdue: _Box | None = None  # one call of which was waiting at the last two `take_waits`
+        self._were_waiting: set[tuple[Ticket, int | None]] = set()
         self._times = RoundTimes()
         self.now, self._waits = now, Waits(now)
         self.last_sent: LastSent | None = None  # which outlasts its ticket too
@@ -89,6 +96,7 @@ class Mailbox:
             for each, box in list(self._boxes.items()):
                 if each == ticket or (each < ticket and box.step is None):
                     del self._boxes[each]
+                    box.missing = set()
                     self._latest = _Box() if box is self._latest else self._latest
             self._note_waits()
             self._changed.notify_all()
@@ -108,16 +116,16 @@ class Mailbox:
 
     def take_waits(self) -> Waited:
         with self._changed:
+            waiting = {(ticket, box.call): box for ticket, box in self._boxes.items() if box.missing}
+            self._overdue = next((box for key, box in waiting.items() if key in self._were_waiting), None)
+            self._were_waiting = set(waiting)
+            self._note_waits()
             return self._waits.take()
 
     def _note_waits(self) -> None:
-        """Only of the latest ticket, since the rounds of an earlier one are checks that no step awaits.
-
-        A call that awaits one machine, such as the one that decides for all, has no stragglers.
-        """
+        """The rounds of an earlier ticket than the latest are checks, which no step awaits for a while."""
         box = self._latest
-        has_stragglers = box.call is not None and len(box.missing) <= box.heard[box.call]
-        stragglers = [machine for _, machine in box.missing] if has_stragglers else []
+        stragglers = box.stragglers() or (self._overdue.stragglers() if self._overdue else [])
         self._waits.on_change(stragglers, awaits_workers=box.step is not None and box.call is None)
 
     def expect(self, ticket: Ticket, call: int, machine: int, target: Array) -> None:

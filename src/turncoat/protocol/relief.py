@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from turncoat.protocol.causes import Cause, Causes
 from turncoat.protocol.lead import Slow, Taken
-from turncoat.protocol.messages import Begin, Vitals
+from turncoat.protocol.messages import Begin, Vitals, Waited
 from turncoat.protocol.placement import working_machines
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
@@ -200,7 +200,7 @@ class Relief:
     def _charge(self, machine: int, vitals: Vitals, for_inputs: float, spell_s: float, now: float) -> None:
         chart, since = self._charts[machine], now - FRESH_REPORTS * self._timing.vitals_s
         fresh = (c for m, c in self._charts.items() if m != machine and c.reported_at > since)
-        others = [(c.vitals, c.transit) for c in fresh if c.vitals and c.vitals.waited.transits_s]
+        others = [(c.vitals, c.transit) for c in fresh if c.vitals and _has_waited(c.vitals.waited)]
         in_rounds = _middle(v.waited.stragglers_s.get(machine, 0.0) / v.over_s for v, _ in others)
         outward = _middle(v.waited.transits_s.get(machine, 0.0) / v.over_s for v, _ in others)
         is_telling = len(others) > 1 and not self.grace_s  # of two, either could be the cause
@@ -313,6 +313,10 @@ class Relief:
         latest = {machine: chart.vitals for machine, chart in self._charts.items() if chart.vitals}
         self._causes.take_stock(latest, {slow.machine for slow in self.slow})
         self._stock_at = now
+
+
+def _has_waited(waited: Waited) -> bool:
+    return bool(waited.transits_s or waited.stragglers_s)
 
 
 def _middle(values: Iterable[float]) -> float:
