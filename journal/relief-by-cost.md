@@ -21,7 +21,7 @@ A leader's `phases.jsonl` has each machine's `accounts` under `vitals`: the shar
 | Option | Verdict |
 | --- | --- |
 | No relief | One machine that lost 47% was last in two thirds of the rounds, and the others waited 30 to 50% of the time for it |
-| The quick variant (d4231e0c): no least toll, and at most an eighth out for processors | Timed on real machines, and taken out again |
+| The quick variant (the commit "Relieve fewer slow processors, by three small changes"): no least toll, and at most an eighth out for processors | Timed on real machines, and taken out again |
 | Charge only the last sender, since the last but one | Not built. Two robbed machines hide each other |
 | **Stragglers share the wait, capped by gauges, and links are timed by their frames** | Chosen |
 
