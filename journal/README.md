@@ -31,6 +31,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [early-seal](early-seal.md) | Must a seal wait for the last commit? |
 | [trailing-commits](trailing-commits.md) | What must a step wait for? |
 | [leader-cost](leader-cost.md) | What does the protocol cost the leader? |
+| [host-python](host-python.md) | What does a host's Python cost a step on 16 machines? |
 | [many-workers](many-workers.md) | What grew with the workers, and what is left of it at 32,768? |
 | [next-step](next-step.md) | How is the next step to run, on one computer and on many? |
 | [one-host](one-host.md) | How many hosts does one computer need, and what does a fault cost with one? |
