@@ -51,6 +51,8 @@ class Part:
     def __init__(self, line: dict[str, Any]) -> None:
         self.line, self.offset = line, 0.0
         self.ends = dict(zip(PHASES, line["ends_ms"], strict=True))
+        self.asked_early, self.early_inputs = line.get("early_ms", (None, None))
+        self.next: Part | None = None
         built = self.ends["build"] or 0.0
         rounds = joined(Round(*each) for each in line["rounds"])
         self.rounds = [each for each in rounds if each.sent is not None and each.ended <= built]
@@ -74,6 +76,9 @@ def read(run: Path) -> dict[int, Step]:
             if text.startswith(b"{") and text.endswith(b"}"):  # a power loss may leave anything else
                 line = json.loads(text)
                 steps[line["step"]][int(path.parts[-4])] = Part(line)
+    for number, step in steps.items():
+        for machine, part in step.items():
+            part.next = steps.get(number + 1, {}).get(machine)
     return {step: steps[step] for step in sorted(steps) if step > WARM_UP_STEPS}
 
 
@@ -99,14 +104,17 @@ def set_clocks(steps: Sequence[Step]) -> None:
 
 def moments(part: Part) -> dict[str, float]:
     rounds = {f"Round {n}: {name}": part.rounds[n - 1].ended for n, name in enumerate(part.purposes, 1)}
-    named = {"Has the seal": "extension", "Has the next state": "build", "Has the record": "audit"}
+    named = {"Has the seal": "extension", "Has the sealed state": "build", "Has the record": "audit"}
     ends = {name: part.ends[phase] for name, phase in named.items()} | {"Commit": part.ends["commit"]}
     own = {"Asks for inputs": 0.0, "Has its own inputs": part.ends["send"]}
     return {name: part.at(since) for name, since in (own | rounds | ends).items()}
 
 
 def spans(part: Part, step: Step) -> Iterator[tuple[str, float]]:
-    """What the host's step waits on from the request for inputs to the next state, each with its end."""
+    """What the host's step waits on from the request for inputs to the next state, each with its end.
+
+    While the seal is on its way, a host builds the state and has the next inputs computed on a guess.
+    """
     yield "Computing: its workers' inputs", part.at(part.ends["send"])
     for index, each in enumerate(part.rounds):
         yield f"Computing: the host, until it has sent round {index + 1}", part.at(each.sent)
@@ -116,6 +124,10 @@ def spans(part: Part, step: Step) -> Iterator[tuple[str, float]]:
             sent_at = min(sender.at(sender.rounds[index].sent), part.at(each.ended))
             yield f"Waiting: a peer has yet to send round {index + 1}", sent_at
         yield f"Sending: round {index + 1} is on the links", part.at(each.ended)
+    if (after := part.next) and after.asked_early is not None:
+        opens = 1000 * (after.line["time"] - part.line["time"])
+        yield "Computing: the host, until the next state", part.at(opens + after.asked_early)
+        yield "Computing: its workers' inputs", part.at(opens + after.early_inputs)
     yield "Waiting: for the leader's seal", part.at(min(part.ends["extension"], part.ends["build"]))
     yield "Computing: the host, until the next state", part.at(part.ends["build"])
 
@@ -179,7 +191,7 @@ def print_requests(steps: Sequence[Step]) -> None:
     times = defaultdict(list)
     for step in steps:
         for part in step.values():
-            times["A worker's input"] += part.line["answers_ms"]
+            times["A worker's input"] += [ms - (part.asked_early or 0) for ms in part.line["answers_ms"]]
             times["From the record to the commit"].append(part.ends["commit"] - part.ends["audit"])
             for index, each in enumerate(part.rounds):
                 if sender := step.get(-1 if each.last is None else each.last):

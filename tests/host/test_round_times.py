@@ -11,6 +11,7 @@ from turncoat.exchange import round_times
 from turncoat.exchange.round_times import RoundTime, RoundTimes
 from turncoat.exchange.timeline import Timeline
 from turncoat.host.health import phases
+from turncoat.host.requests.early import EarlyTimes
 from turncoat.protocol.messages import Attempt, Ticket
 
 TICKET = Ticket(Attempt(1, 1), 1)
@@ -53,3 +54,27 @@ def test_the_tables_name_the_machine_that_others_wait_for_whatever_its_clock_say
     assert "| Has its own inputs | 10 | 10 | 50 | 40 |" in printed
     assert "| Waiting: a peer has yet to send round 1 | 26 | 44% |" in printed
     assert re.search(r"\| 2 \| (9[89]|100)% \|", printed)
+
+
+def test_work_on_a_guess_is_not_booked_as_waiting_for_the_seal(monkeypatch, tmp_path):
+    """The round ends after 10 ms and the seal comes after 100. The state takes 20 of them, and inputs 30."""
+    clock = SimpleNamespace(monotonic=lambda: clock.now, time=lambda: clock.now)
+    monkeypatch.setattr(phases, "time", clock)
+    for machine in range(2):
+        (folder := tmp_path / f"machines/{machine}/runs/run").mkdir(parents=True)
+        log = phases.Phases(folder, Timeline())
+        for step in range(1, 401):
+            clock.now = began = step / 10
+            log.open(step, EarlyTimes(began - 0.07, [began - 0.04], is_complete=True))
+            log.on_input()
+            log.end(step, "send")
+            clock.now += 0.1
+            for phase in ("extension", "build", "audit"):
+                log.end(step, phase)
+            log.close(step, 0, [RoundTime("table", began, began + 0.01, 0.01, 1 - machine)])
+        log.flush()
+    printed = subprocess.check_output([sys.executable, SCRIPT, tmp_path], text=True)
+    assert "| Computing: the host, until the next state | 20 | 20% |" in printed
+    assert "| Computing: its workers' inputs | 30 | 30% |" in printed
+    assert "| Waiting: for the leader's seal | 40 | 40% |" in printed
+    assert "| A worker's input | 30 | 30 |" in printed

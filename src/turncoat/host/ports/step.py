@@ -89,7 +89,7 @@ class StepPorts(LedgerPorts):
 
     def ask_inputs(self, version: Version, momenta: Mapping[int, bytes], patience_s: float) -> float:
         step = version.chain_state.step + 1
-        self.phases.open(step)
+        self.phases.open(step, self._intake.early_times)
         if not version.record_hash:  # or those on a candidate that has lost would keep their memory meanwhile
             self.inputs.forget(momenta, step)
         head_start_s = self._intake.ask(version, momenta, patience_s, self._exchanges.notebook_for(version))

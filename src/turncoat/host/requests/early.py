@@ -5,9 +5,15 @@ and momentum, and never hears of the others. So a worker signs nothing that it w
 """
 
 from collections.abc import Callable, Mapping
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 R = TypeVar("R")
+
+
+class EarlyTimes(NamedTuple):
+    asked_at: float
+    answered_at: list[float]
+    is_complete: bool
 
 
 class EarlyRequests(Generic[R]):
@@ -30,6 +36,10 @@ class EarlyRequests(Generic[R]):
         """Those that ask for just this. The others stay in `requests`."""
         same = [w for w in self.requests if momenta.get(w) == self._momenta[w]] if basis == self.basis else []
         return {worker: self.requests.pop(worker) for worker in same}
+
+    @property
+    def times(self) -> EarlyTimes:
+        return EarlyTimes(self._asked_at, [*self._answered_at], len(self._answered_at) == len(self._momenta))
 
     def head_start_s(self, now: float) -> float:
         """For the deadline. It ends once half have answered, so to delay a seal does not stretch it."""
