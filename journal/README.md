@@ -95,6 +95,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [small-disks](small-disks.md) | How does a job of 60M parameters fit on small disks? |
 | [etcd-client](etcd-client.md) | How do commits go on when an etcd member falls silent? |
 | [many-machines](many-machines.md) | What grew with the square of the machines, and what do 64 and 128 real ones show? |
+| [sixteen-machines](sixteen-machines.md) | What holds up the main job on 16 machines, once relief goes by cost? |
 | [where-the-time-goes](where-the-time-goes.md) | What does the main job wait for on 16 machines, beside their limit? |
 | [every-input](every-input.md) | Why does a sound cluster leave honest inputs out? |
 | [planned-moves](planned-moves.md) | How can workers and machines come and go without stalling a step? |
