@@ -31,7 +31,6 @@ SMALL_PARTIAL_BYTES = 1 << 16
 AHEAD_BYTES = 1 << 29  # of large partials, which a member measures while it awaits the total before its own
 LEAST_AHEAD = 16  # or so many, on a computer of its own
 LEAST_CHUNK_BYTES, CHUNKS_PER_MEMBER = 1 << 20, 4  # in which that total is passed on
-MOST_WITHOUT_HUB = 8  # members. With more, a gather that trails its step goes through one of them
 MOST_IN_ONE_LEVEL = 24  # members. With more, a gather takes two hops over far fewer links
 
 Sections = list[Bytes]
@@ -57,7 +56,6 @@ class Group:
         self._new_balance = partial(Balance, layout.slices, self.cuts[self.rank], self.size)
         self.balance = self._closed = self._new_balance()
         self._calls = 0
-        self.is_trailing = False  # the next inputs no longer wait for its calls
         self.packs = self.size > 1 and not self.is_on_one_computer
         self.last_sent = LastSent(ticket)  # as all members have it
         self._presumed: list[Callable[[], None]] = []
@@ -148,25 +146,10 @@ class Group:
         return finish
 
     def all_gather(self, array: Array) -> list[Array]:
-        if self.size > MOST_IN_ONE_LEVEL:
-            gathered = self.begin_gather("", [np.array(array.shape), array])()
-        elif self.is_trailing and self.size > MOST_WITHOUT_HUB and not self.is_on_one_computer:
-            gathered = self._gather_at_hub([np.array(array.shape), array])
-        else:
+        if self.size <= MOST_IN_ONE_LEVEL:
             return self.all_to_all([np.ascontiguousarray(array)] * self.size)
+        gathered = self.begin_gather("", [np.array(array.shape), array])()
         return [data.view(array.dtype).reshape(shape.view(np.int64)) for shape, data in gathered]
-
-    def _gather_at_hub(self, arrays: Sequence[Array]) -> list[Sections]:
-        """Two hops, and two frames for each member. Members take turns as the hub."""
-        mine, call = as_sections(arrays), self.next_call(2)
-        if (hub := (self._ticket.number // 4 + call) % self.size) == self.rank:
-            came = dict(zip(self.others, map(sections_in, self.receive(self.others, call)), strict=True))
-            every = [section for rank in range(self.size) for section in came.get(rank, mine)]
-            self.send_sections(self.others, call + 1, "", every)
-        else:
-            self.send_sections([hub], call, "", mine)
-            every = sections_in(self.receive([hub], call + 1)[0])
-        return [every[at : at + len(mine)] for at in range(0, len(every), len(mine))]
 
     def begin_gather(
         self,
