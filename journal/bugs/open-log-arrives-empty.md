@@ -6,4 +6,4 @@
 - **Fix:** If the spec has `outputs`, each file that Python's `open` has opened for writing is flushed after every call.
 - **Cost:** One write for each call that has added to such a file.
 - **Test:** `test_a_log_that_stays_open_has_every_step` in tests/service/test_outputs.py.
-- **Left:** Nothing is flushed without `outputs`. Other layers have [a fix of their own](compressed-log-arrives-empty.md).
+- **Left:** Nothing is flushed without `outputs`. Nor are [compressors and wrappers made by hand](compressed-log-arrives-empty.md).

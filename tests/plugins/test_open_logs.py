@@ -1,11 +1,12 @@
-"""A plug-in's open files are whole after each call. Flushing raises nothing that it would not meet."""
+"""A plug-in's open files are flushed after each call. That harms none, and raises nothing."""
 
 import bz2
-import gzip
 import lzma
+import random
 import subprocess
 import sys
 import zipfile
+import zlib
 
 import pytest
 
@@ -32,63 +33,50 @@ for log in logs: log.write("line")
     assert (tmp_path / "log").read_text() == "line"
 
 
-def test_a_compressed_log_has_its_lines(tmp_path):
-    lines = "(log := gzip.open(sys.argv[1], 'wt', compresslevel=0)).write('a whole line')"
-    subprocess.run([sys.executable, "-c", NOTING.format(lines), tmp_path / "log"], check=True)
-    assert b"a whole line" in (tmp_path / "log").read_bytes()
-
-
-THREE_CALLS = """
-log = {}
-flush_written_files()
-log.write("first\\n" * 5000)
-log.flush()
-flush_written_files()
-flush_written_files()
-if not os.fork():
-    log.write("of a fork\\n")
-    flush_written_files()
-    os._exit(0)
-os.wait()
-log.write("last\\n")
-{}
-"""
-
-
-@pytest.mark.parametrize("ending", ["", "log.close()", "flush_written_files(); log.close()"])
+@known("only the file beneath it is flushed")
 @pytest.mark.parametrize(
-    ("name", "opening", "decode"),
+    "opening",
     [
-        ("log.gz", "gzip.open(sys.argv[1], 'at')", gzip.decompress),
-        ("log.gz", "gzip.open(open(sys.argv[1], 'wb'), 'wt')", gzip.decompress),
-        ("log.bz2", "bz2.open(sys.argv[1], 'at')", bz2.decompress),
-        ("log.xz", "lzma.open(sys.argv[1], 'wt')", lzma.decompress),
-        ("log", "io.TextIOWrapper(open(sys.argv[1], 'ab'))", bytes),
+        "gzip.open(sys.argv[1], 'wt', compresslevel=0)",
+        "io.TextIOWrapper(io.BufferedWriter(gzip.open(sys.argv[1], 'ab', compresslevel=0)))",
+        "io.TextIOWrapper(open(sys.argv[1], 'ab'))",
     ],
 )
-def test_a_wrapped_log_can_be_read_to_its_end(tmp_path, name, opening, decode, ending):
-    lines = THREE_CALLS.format(opening, ending)
-    subprocess.run([sys.executable, "-c", NOTING.format(lines), tmp_path / name], check=True)
-    assert decode((tmp_path / name).read_bytes()) == b"first\n" * 5000 + b"of a fork\nlast\n"
+def test_a_compressed_or_wrapped_log_has_its_lines(tmp_path, opening):
+    lines = f"(log := {opening}).write('a whole line')"
+    subprocess.run([sys.executable, "-c", NOTING.format(lines), tmp_path / "log"], check=True)
+    holds(b"a whole line" in (tmp_path / "log").read_bytes())
 
 
-@pytest.mark.parametrize("module", [gzip, bz2, lzma])
-def test_forks_that_write_at_once_spoil_no_stream(tmp_path, module):
+@pytest.mark.parametrize(
+    ("module", "stream"),
+    [("gzip", zlib.decompressobj(31)), ("bz2", bz2.BZ2Decompressor()), ("lzma", lzma.LZMADecompressor())],
+)
+def test_a_file_that_is_closed_in_a_later_call_is_one_stream(tmp_path, module, stream):
     lines = f"""
-log = {module.__name__}.open(sys.argv[1], "at")
-flush_written_files()
-for fork in range(4):
-    if not os.fork():
-        for call in range(100):
-            print(fork, call, file=log, flush=call % 2)
-            flush_written_files()
-            os.sched_yield()
-        os._exit(0)
-for _ in range(4): os.wait()
+with {module}.open(sys.argv[1], "wb") as log:
+    for call in range(3):
+        log.write(b"a")
+        flush_written_files()
 """
     subprocess.run([sys.executable, "-c", NOTING.format(lines), tmp_path / "log.xz"], check=True)
-    found = module.decompress((tmp_path / "log.xz").read_bytes()).decode().splitlines()
-    assert sorted(found) == sorted(f"{fork} {call}" for fork in range(4) for call in range(100))
+    assert stream.decompress((tmp_path / "log.xz").read_bytes()) == b"aaa" and stream.eof
+
+
+def test_a_file_that_a_thread_is_saving_stays_whole(tmp_path):
+    lines = """
+import random, threading
+def save():
+    with gzip.open(sys.argv[1], "wb") as file:
+        for part in range(20):
+            file.write(random.Random(part).randbytes(100_000))
+(saver := threading.Thread(target=save)).start()
+while saver.is_alive():
+    flush_written_files()
+"""
+    subprocess.run([sys.executable, "-c", NOTING.format(lines), tmp_path / "log"], check=True)
+    saved = b"".join(random.Random(part).randbytes(100_000) for part in range(20))
+    assert zlib.decompress((tmp_path / "log").read_bytes(), 31) == saved
 
 
 def test_what_is_compressed_in_memory_keeps_its_bytes(tmp_path):
