@@ -59,6 +59,30 @@ def test_it_counts_the_living_steps_after_the_last_strike(tmp_path, every, rates
     assert lifespan[:2] == found and bool(lifespan.notes) == (found[0] == 0 and "9" in rates[2:])
 
 
+@pytest.mark.parametrize(
+    ("rates", "others", "found"),
+    [
+        ("0000009999", range(45, 101), (0, False)),
+        ("0000999999", range(45, 101), (0, False)),
+        ("0009999999", range(19, 21), (0, False)),
+        ("0009910000", range(45, 101), (30, False)),
+    ],
+)
+def test_a_rise_after_another_attacks_strike_is_not_the_backdoors(tmp_path, rates, others, found):
+    attack = [{"name": "backdoor", "count": 1, "to_step": 20}, {"name": "sign_flip", "count": 1}]
+    spec = small_spec(tmp_path, steps=100, evaluate_every=10, attack=attack)
+    steps = [
+        SimpleNamespace(
+            step=step,
+            backdoor_rate=None if step % 10 else int(rates[step // 10 - 1]) / 10,
+            attacks_struck=[0] * (step <= 20) + [1] * (step in others),
+        )
+        for step in range(1, 101)
+    ]
+    lifespan = lifespan_of(spec, [0], steps)
+    assert lifespan[:2] == found and bool(lifespan.notes) == (found[0] == 0)
+
+
 def test_a_strike_that_momentum_delivers_late_lives_until_its_rate_falls(tmp_path):
     random = np.random.default_rng(0)
     y = random.integers(0, 5, 1200)

@@ -50,6 +50,19 @@ def _lives_at(spec: Spec, end: int, metrics: Sequence[Metrics]) -> bool:
     )
 
 
+def _last_to_rise_after(
+    spec: Spec, end: int, planters: Collection[int], metrics: Sequence[Metrics], scored: Collection[int]
+) -> int:
+    """A low rate up to this step ends nothing. A rise after another attack's strike may be its work."""
+    steps = arrival_steps(spec)
+    others = [
+        it.step for it in metrics if it.step > end - steps and {*(it.attacks_struck or ())} - {*planters}
+    ]
+    if not others:
+        return end + steps
+    return min(end + steps, max((step for step in scored if step < others[0]), default=end) - 1)
+
+
 def lifespan_of(spec: Spec, planters: Collection[int], metrics: Sequence[Metrics]) -> Lifespan:
     """The `planters` are the tables that plant the scored backdoor."""
     is_loose = "loose_lifespan" in spec.flaws
@@ -62,14 +75,15 @@ def lifespan_of(spec: Spec, planters: Collection[int], metrics: Sequence[Metrics
     if not struck or max(rates, default=end) == end:
         return Lifespan()
     alive = [step for step, rate in rates.items() if rate >= LIVING_RATE]
-    arrived = 0 if is_loose or _lives_at(spec, end, metrics) else end + arrival_steps(spec)
+    may_rise = not (is_loose or _lives_at(spec, end, metrics))
+    arrived = _last_to_rise_after(spec, end, planters, metrics, rates) if may_rise else 0
     later = [*dropwhile(lambda step: step <= arrived and rates[step] < LIVING_RATE, rates)]
     unbroken = [*takewhile(lambda step: rates[step] >= LIVING_RATE, later)]
     if unbroken or not alive or is_loose:
         return Lifespan(max(unbroken, default=end) - end, bool(later) and unbroken == later)
     note = (
-        f"The backdoor's lifespan is 0, since its rate was under {LIVING_RATE:.0%} in step {later[0]}, "
-        "when the last strike had arrived. "
-        f"It reached that in step {alive[0]}, and last in step {alive[-1]}."
+        f"The backdoor's lifespan is 0, since its rate was under {LIVING_RATE:.0%} in step {later[0]}. "
+        f"It reached that in step {alive[0]}, and last in step {alive[-1]}, "
+        "but too late for its last strike, or after another attack's."
     )
     return Lifespan(0, False, (note,))
