@@ -7,7 +7,7 @@
 - **Not chosen.** Equal bytes under the same version of Matplotlib: a font fails a sound folder, and a forger edits the version. A hash in the file is only one more claim. A PDF library gives operators, not charts.
 - **Tried on** the stored folders of 0.8.0, files of Matplotlib 3.9.0 and 3.11.2, its `classic` and seaborn styles, and 180 random charts from 10⁻⁹ to 10³⁰.
 - **Guessed wrong.** That each entry of a legend follows its sample. In a legend wider than the page, Matplotlib leaves out the first samples.
-- **Cost.** About 0.1 s for each file. Figures no longer follow the author's settings for margins, limits and the simplifying of lines. An export of 0.8.0 that was drawn with other margins fails, and must be written again.
+- **Cost.** About 0.1 s for each file. Figures [no longer follow the author's style](style-fails-verify.md).
   A search's page holds the ranges of its panels.
-- **Left.** It checks what a figure says, not every way to restyle it: the places of texts, widths and opacities are not compared. Nor are the colours of earlier releases' heat maps, or the figure `worst` of a search of 0.8.0, whose ranges no file has.
+- **Left.** It checks what a figure says, not every way to restyle it: the places of texts, widths and opacities are not compared. Of earlier releases' figures, only the heat maps' texts are.
 - **Test.** tests/service/test_stored_drawings.py, and `test_verify_fails_a_changed_figure` in tests/lab/test_forged_search.py.

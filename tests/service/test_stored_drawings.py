@@ -1,6 +1,7 @@
 """`verify` reads drawings and events back. It passes any Matplotlib's, unless they say something else."""
 
 import base64
+import dataclasses
 import re
 import shutil
 import subprocess
@@ -13,15 +14,18 @@ import pytest
 from msgspec.structs import replace
 
 from tests.service.made_runs import AWKWARD, make_run
+from tests.test_known_issues import holds, known
 from turncoat.protocol.manifest import read_manifest
-from turncoat.report.contents import gather
+from turncoat.report.contents import arrange, gather
 from turncoat.report.curves import Chart, thin
 from turncoat.report.drawings.check import drawing_difference
-from turncoat.report.exports import export, figures
+from turncoat.report.exports import export, figures, table_files
 from turncoat.report.figures import draw_chart, save, style
 from turncoat.report.page import write_report
+from turncoat.report.releases import Release
+from turncoat.report.runs import read_run
 from turncoat.report.table_check import check_tables_of_run
-from turncoat.spec.flaws import EDITION
+from turncoat.spec.flaws import EDITION, EDITION_0_8
 
 OWN_STYLE = {
     "font.sans-serif": ["DejaVu Serif"],
@@ -31,6 +35,10 @@ OWN_STYLE = {
     "savefig.bbox": "tight",
     "savefig.dpi": 60,
     "pdf.compression": 0,
+    "lines.markeredgewidth": 0,
+    "lines.markersize": 8,
+    "axes.grid.axis": "y",
+    "xtick.bottom": False,
 }
 NAMES = ["grid-accuracy-curves", "grid-train_loss-curves", "grid-accuracy-map", "run1-timeline"]
 
@@ -143,3 +151,22 @@ def test_each_changed_file_is_named_and_the_authors_own_are_not(tmp_path):
         shutil.copy(other / name, run / name)
     named = {re.split(" does not follow", line)[0] for line in check_tables_of_run(run, print)}
     assert named == {str(run / name) for name in [*names, "report.html"]}
+
+
+@pytest.mark.parametrize(
+    "is_changed", [False, pytest.param(True, marks=known("0.8.0 did not record its author's style"))]
+)
+def test_a_figure_of_0_8_0_passes_in_any_style_unless_it_was_changed(tmp_path, is_changed):
+    run = make_run(tmp_path / "run")
+    manifest = replace(read_manifest(run / "bundle")[0], edition=EDITION_0_8)
+    (run / "bundle/manifest.json").write_bytes(manifest.encode())
+    contents = arrange([dataclasses.replace(read_run(run), reported_by=Release.V0_8)])
+    export([run], run / "export")
+    for name, data in table_files(contents):
+        (run / "export" / name).write_bytes(data)
+    with style(), matplotlib.rc_context(OWN_STYLE):
+        figure = drawn(contents, "accuracy")
+        if is_changed:
+            figure.axes[0].lines[0].remove()
+        (run / "export/accuracy.svg").write_bytes(save(figure, "svg"))
+    holds(bool(check_tables_of_run(run, print)) == is_changed)

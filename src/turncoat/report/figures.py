@@ -4,7 +4,6 @@ Users' text is drawn as it is written: Matplotlib's reading of `$...$` as mathem
 """
 
 import io
-import re
 import textwrap
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
@@ -58,17 +57,16 @@ STYLE: dict[Any, Any] = {
     "lines.linewidth": 1.4,
     "legend.frameon": False,
     "figure.constrained_layout.use": True,
-} | {  # `verify` reads the figures back, so the author's own style must not change these
-    key: value
-    for key, value in matplotlib.rcParamsDefault.items()
-    if re.match(r"axes\.([xy]margin|autolimit|formatter\.use_)|path\.|image\.origin|svg\.image", key)
 }
 
 
 @contextmanager
 def style() -> Iterator[None]:
-    """Make and save every figure inside this."""
-    with matplotlib.rc_context(STYLE), warnings.catch_warnings():
+    """Make and save every figure inside this. Only fonts are the author's, since `verify` reads it back."""
+    fonts: dict[Any, Any] = {"font.sans-serif": matplotlib.rcParams["font.sans-serif"]}
+    with matplotlib.rc_context(), warnings.catch_warnings():
+        matplotlib.rcdefaults()
+        matplotlib.rcParams.update(STYLE | fonts)
         warnings.filterwarnings("ignore", "Glyph .* missing from")  # a browser has fonts of its own
         yield
 

@@ -8,12 +8,14 @@ import csv
 import io
 import os
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property
 from itertools import zip_longest
 from pathlib import Path
+
+from matplotlib.figure import Figure
 
 from turncoat.bundle.planned import PLANNED_FILE
 from turncoat.process.clean_process import CannotReproduce
@@ -166,7 +168,7 @@ class _Expected:
         self._release = release
         self._later = COLUMNS_OF_0_8 if release is Release.V0_7 else set()
         self.is_older = all(run.manifest.edition < Release.V0_7 for run in runs)
-        rules = f", by the rules of {release.words}. `report` writes them by today's"
+        rules = f", by the rules of {release.words}, with no check of curves. `report` writes them by today's"
         self.words = basis + rules * (release < Release.THIS)
 
     @cached_property
@@ -180,9 +182,17 @@ class _Expected:
         found = [(file, where) for file, where in tables if where] or drawn
         return [f"{file} does not follow from the runs: {where}" for file, where in found]
 
+    def _wrong_drawings(
+        self, stored: list[Stored], drawn: Iterable[tuple[str, Figure]]
+    ) -> Iterator[tuple[Path, str]]:
+        """Earlier releases drew in the author's style, which can change all but a heat map's texts."""
+        is_earlier = self._release < Release.THIS
+        kept = [it for it in stored if it.name.endswith("-map") or not is_earlier]
+        return wrong_drawings(kept, drawn, lambda _: is_earlier)
+
     def _drawn_in_page(self, page: Path) -> Iterator[tuple[Path, str]]:
         stored = [Stored(page, *each) for each in drawings_in(page.read_text("utf-8", "replace"))]
-        yield from wrong_drawings(stored, charts(self._contents))
+        yield from self._wrong_drawings(stored, charts(self._contents))
 
     def _drawn_in_export(self, export: Path) -> Iterator[tuple[Path, str]]:
         recorded, events = recorded_in(export), event_files(self._contents)
@@ -195,11 +205,7 @@ class _Expected:
             return file.is_file() and (name in own or (not recorded and bool(DRAWN_NAME.fullmatch(name))))
 
         files = filter(is_own, sorted([*export.glob("*.svg"), *export.glob("*.pdf")]))
-        yield from wrong_drawings(
-            [Stored(file, file.stem, file.read_bytes()) for file in files],
-            drawn,
-            lambda name: name.endswith("-map") and self._release < Release.THIS,  # which had other colours
-        )
+        yield from self._wrong_drawings([Stored(file, file.stem, file.read_bytes()) for file in files], drawn)
         for file in filter(is_own, sorted(export.glob(f"{tensorboard.FOLDER}/*/{tensorboard.FILE_NAME}"))):
             if not (run := events.get(str(file.relative_to(export)))):
                 yield file, "there is no such run"

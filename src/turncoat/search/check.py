@@ -71,9 +71,9 @@ def check_search(out: Path, report: Callable[[str], None]) -> list[str]:
     report(f"{REPORT_FILE}: its tables follow from the runs")
     stored_ones = [Stored(out / REPORT_FILE, *each) for each in drawings_in(page)]
     stored_ones += [Stored(it, it.stem, it.read_bytes()) for it in search_figures(out) if it.is_file()]
-    if not PANELS.search(page) and len(releases) > 1 and any(it.name == "worst" for it in stored_ones):
-        report("the figure `worst` is not checked, since 0.8.0 did not record its ranges")
-        stored_ones = [it for it in stored_ones if it.name != "worst"]
+    if not PANELS.search(page) and len(releases) > 1 and stored_ones:
+        report("the figures are not checked, since 0.8.0 did not record their ranges and style")
+        return []
     figures = drawings_of(_panels_in(page), findings, [each.measure for each in searches])
     return [
         f"{file} does not follow from the runs: {how}" for file, how in wrong_drawings(stored_ones, figures)
