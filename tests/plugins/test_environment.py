@@ -66,32 +66,19 @@ def test_a_variable_that_is_set_and_not_named_is_refused(tmp_path, monkeypatch, 
     assert ADVICE in outcome(install(tmp_path, monkeypatch, "1", SETTINGS), source, table=table)
 
 
-@pytest.mark.parametrize(
-    "copy",
-    [
-        "dict(os.environ)",
-        "{'A': 1, **os.environ.copy()}",
-        pytest.param("{it.upper(): 2 for it in os.environ}", marks=known("its keys are new texts")),
-    ],
-)
-def test_so_is_one_that_a_copy_is_asked_for_by_a_name_that_no_file_spells(tmp_path, monkeypatch, copy):
+@known("a plain dict tells nobody what is looked up in it")
+def test_so_is_one_that_a_copy_is_asked_for_by_a_name_that_no_file_spells(tmp_path, monkeypatch):
     monkeypatch.setenv("OWN_K", "2")
-    source = AT_THE_TOP.format(copy + ".get('K_NWO'[::-1], 1)")
+    source = AT_THE_TOP.format("dict(os.environ).get('K_NWO'[::-1], 1)")
     holds(ADVICE in str(outcome(tmp_path, source)))
 
 
-def test_such_a_copy_serves_as_any_other(tmp_path, monkeypatch):
+def test_a_copy_can_be_saved_and_loaded(tmp_path, monkeypatch):
     monkeypatch.setenv("UNREAD_ONE", "9")
     source = """
-import copy, json, pickle, subprocess, unittest.mock
-mine = os.environ.copy()
-subprocess.run(["true"], env=mine, check=True), json.dumps(mine), pickle.dumps(mine), copy.deepcopy(mine)
-assert mine == dict(os.environ) and [(mine[it], os.environ[it]) for it in sorted(mine)]
-with unittest.mock.patch.dict(os.environ, {"A": "1"}):
-    assert len(dict(os.environ)) == len(mine) + 1
-assert len(dict(os.environ)) == len(mine)
-os.environ.clear(), os.environ.update(mine)
-assert dict(os.environ) == mine
+import marshal
+mine = dict(os.environ)
+assert marshal.loads(marshal.dumps(mine)) == {str(it): mine[str(it)] for it in mine}
 def defend(rows): return rows.mean(0)
 """
     finished(tmp_path, source)

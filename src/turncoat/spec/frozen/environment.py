@@ -32,7 +32,6 @@ OF_LIBRARIES = re.compile(
 # Shells set these unasked, and any code has such words.
 PLAIN_WORDS = re.compile(r"NAME|HOST|GROUP|MAIL|EDITOR|PAGER|LESS|DISPLAY|COLUMNS|LINES|LANGUAGE|CI")
 USUAL_PLACES = re.compile(r"(HOME|TMPDIR|TORCH_HOME|HUGGINGFACE_HUB_CACHE)$|XDG_")  # of any computer
-STAND_IN = "_TURNCOAT_WITHHELD_"
 PREFIX = re.compile(r"""["']([A-Z][A-Z0-9_]+)["']""")
 PASSING_ON = frozenset({"os", "posixpath", "collections", "_collections_abc", "string", "copy"})
 NATIVE_EVENTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "ctypes.dlsym"})
@@ -75,29 +74,6 @@ def restore_variables(values: Mapping[str, str | None]) -> None:
             os.environ.pop(name, None)
 
 
-class _StandIn(str):
-    """A key of the plug-in's own copy, with a withheld name's hash. So a dict tells it who seeks that."""
-
-    _name: str
-    _on_probe: Callable[[str], None]
-
-    def __new__(cls, number: int, name: str, on_probe: Callable[[str], None]) -> "_StandIn":
-        key = super().__new__(cls, f"{STAND_IN}{number}")
-        key._name, key._on_probe = name, on_probe
-        return key
-
-    def __hash__(self) -> int:
-        return hash(self._name)
-
-    def __eq__(self, other: object) -> bool:
-        if type(other) is str and other == self._name:
-            self._on_probe(other)
-        return super().__eq__(other)
-
-    def __reduce__(self) -> tuple[type, tuple[str]]:
-        return str, (str(self),)
-
-
 class Withheld:
     """The variables that a process is denied. `texts` gives the plug-in's, whose code lies below `root`."""
 
@@ -123,34 +99,17 @@ class Withheld:
         class Watched(os._Environ[Any]):
             def __iter__(self) -> Iterator[Any]:
                 hidden = withheld._on_copy()
-                names = [name for name in super().__iter__() if os.fsdecode(name) not in hidden]
-                stand_ins = sorted(hidden & withheld._set_by_author) if self is os.environ else []
-                stand_ins = [it for it in stand_ins if not PLAIN_WORDS.fullmatch(it)]
-                return iter(
-                    [*names, *(_StandIn(at, it, withheld._on_probe) for at, it in enumerate(stand_ins))]
-                )
+                return (name for name in super().__iter__() if os.fsdecode(name) not in hidden)
 
             def __getitem__(self, name: Any) -> Any:
-                if isinstance(name, str) and name.startswith(STAND_IN):
-                    return ""
                 if isinstance(name, str | bytes):
                     withheld._on_lookup(os.fsdecode(name))
                 return super().__getitem__(name)
 
             def __setitem__(self, name: Any, value: Any) -> None:
-                if isinstance(name, _StandIn):
-                    return
                 super().__setitem__(name, value)
                 for names in (withheld._here, withheld._set_by_author):
                     names.discard(os.fsdecode(name))
-
-            def __delitem__(self, name: Any) -> None:
-                if not isinstance(name, _StandIn):
-                    super().__delitem__(name)
-
-            def clear(self) -> None:
-                for name in [*self]:
-                    del self[name]
 
             def __reduce__(self) -> tuple[type, tuple[dict[Any, Any]]]:
                 return dict, (self.copy(),)
@@ -168,10 +127,6 @@ class Withheld:
                 raise KeyError(name)
             if _is_librarys(file):
                 self._refuse_any({name} & self._set_by_author & self._words())
-
-    def _on_probe(self, name: str) -> None:
-        if caller(PASSING_ON).startswith(self._root):
-            self._refuse_any({name} & self._set_by_author)
 
     def _on_copy(self) -> set[str]:
         """Returns those that it is to lack. Settings are found in any letter case, or by their prefix."""
