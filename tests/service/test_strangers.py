@@ -11,7 +11,7 @@ from tests.support import eventually
 from turncoat import Client
 from turncoat.ledger.cluster import Machine, read_machines, write_local_cluster, write_machines
 from turncoat.ledger.local.moving import refresh_local_cluster
-from turncoat.queue.errors import NoToken, RequestError
+from turncoat.queue.errors import NotFound, NoToken, RequestError
 
 ANSWER = (200, '{"machines": [], "quorum": true}')
 BUSY, REFUSED = (503, '{"error": "not now"}'), (401, '{"error": "no such token"}')
@@ -29,7 +29,8 @@ def serve():
             def do_GET(self):
                 status, body = left.pop(0) if left[1:] else left[0]
                 self.send_response(status)
-                self.send_header("Turncoat-Cluster", name)
+                if name:
+                    self.send_header("Turncoat-Cluster", name)
                 self.end_headers()
                 self.wfile.write(body.encode())
 
@@ -48,6 +49,18 @@ def test_a_stranger_does_not_speak_for_a_cluster_that_is_busy(serve, stranger, i
     addresses = [serve("theirs", STRANGERS[stranger]), serve("ours", BUSY, ANSWER, BUSY, ANSWER)]
     client = Client(",".join(addresses if is_first else addresses[::-1]), "a token", patience_s=120)
     assert client.machines() == client.machines() == []
+
+
+@pytest.mark.parametrize("status", [400, 403, 404])
+def test_nor_does_another_program_whose_errors_look_like_a_nodes(serve, status):
+    addresses = [serve("", (status, '{"error": "Not Found"}')), serve("ours", ANSWER)]
+    assert Client(",".join(addresses), "a token", patience_s=120).machines() == []
+
+
+def test_a_node_of_0_8_0_sends_no_name_and_is_believed(serve):
+    addresses = [serve("", ANSWER, (404, '{"error": "no such job"}'), ANSWER), serve("", BUSY)]
+    with pytest.raises(NotFound, match="no such job"):
+        Client(",".join(addresses), "a token", patience_s=120).job("1")
 
 
 def test_one_node_of_the_cluster_is_enough_to_refuse_a_token(serve):

@@ -202,13 +202,16 @@ class Connection:
                 result, self._name = read(answer), self._name or name
                 return result
             error = BY_STATUS.get(answer.status, RequestError)(_decode(_Problem, answer).error)
-            if not isinstance(error, NoToken):
-                raise error
+            if isinstance(error, NotNow) or (name and not isinstance(error, NoToken)):
+                raise error  # another cluster would have refused the token
         except msgspec.DecodeError as problem:
             error = RequestError(f"{url} does not answer like a turncoat node of this release: {problem}")
         finally:
             link.close()
         is_ours = url.startswith("https:") or (name and name == self._name)
+        if not (is_ours or name or isinstance(error, NoToken) or path == MACHINES_PATH):
+            self._try(url, "GET", MACHINES_PATH, partial(_decode, _Machines), None, timeout_s)
+            raise error  # of a node of 0.8.0, which sends no name
         raise error if is_ours else _Stranger(error)
 
     def _open(self, url: str, timeout_s: float) -> http.client.HTTPConnection:
