@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 from tests.command import COMMAND
+from turncoat.bundle.planned import read_planned, write_planned
 from turncoat.report import sweep_check
 from turncoat.report.packing import pack
 from turncoat.report.page import render_report
@@ -233,3 +234,18 @@ def test_a_shard_keeps_out_its_twin_and_a_whole_sweep_but_no_other_shard(tmp_pat
 def test_a_shard_that_is_none_is_refused(made, shard):
     code, said = turncoat("sweep", made.parent / "spec.toml", "--out", made, f"--shard={shard}")
     assert code == 2 and "--shard" in said
+
+
+def test_a_list_of_only_the_cells_without_a_run_is_not_taken_for_all(copy, monkeypatch, caplog):
+    """As `fetch --all` writes it."""
+    monkeypatch.setattr(sweep_check, "verify", lambda *_: True)
+    first, *_ = read_planned(copy / "planned.json")
+    write_planned(copy, [first])
+    for folder in (first.folder, "export"):
+        shutil.rmtree(copy / folder)
+    for name in ("planned.toml", "report.html"):
+        (copy / name).unlink()
+    said = []
+    assert sweep_check.verify_sweep(copy, report=said.append)
+    pack(copy)
+    assert "1 of 4 cells have no run" in said and "1 of 4 cells have no run" in caplog.text

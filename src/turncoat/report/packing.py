@@ -78,9 +78,8 @@ def _runs_in(folder: Path, planned: list[Path]) -> list[Path]:
         raise SpecError(", ".join(spoilt), "has results, but no run that can be packed.")
     if absent:
         names = ", ".join(os.path.relpath(each, folder) for each in absent)
-        log.warning(
-            "%d of %d cells have no run, and the archive lacks them: %s", len(absent), len(planned), names
-        )
+        cells = len(runs) + len(absent)  # `fetch --all` lists only the latter
+        log.warning("%d of %d cells have no run, and the archive lacks them: %s", len(absent), cells, names)
     return sorted({*runs.values(), *set(found).intersection(planned)})
 
 

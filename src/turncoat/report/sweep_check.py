@@ -50,7 +50,7 @@ def verify_sweep(
             report(f"{name}: {'not ' * bool(found)}sound  {run.name}")
     if not problems:
         if lacking := len(planned) - len(begun):
-            report(f"{lacking} of {len(planned)} cells have no run")
+            report(f"{lacking} of {len(runs) + lacking} cells have no run")
         is_of_search = check_search and is_search_page(out / REPORT_FILE)
         if check_search and (is_of_search or (out / SEARCH_FILE).exists()):
             problems += check_search(out, report)
