@@ -18,7 +18,7 @@ someone who sets `LR=0.1` must not silently get the default.
 | Give the copy values that raise when used | Native validators read a string without calling it, and programs would get garbage |
 | **Refuse if the plug-in's files spell a removed name** | Chosen. It is a guess, but a miss changes no run's identity or replay |
 
-The plug-in's own copies also have [stand-ins](bugs/copy-of-variables-gives-default.md). None of the others was built. Refusing every direct read, set or not, was dropped too: `os.getenv("LOCAL_RANK", 0)` is common and harmless.
+[Stand-ins in copies](bugs/copy-of-variables-gives-default.md) were built and taken out again. None of the others was built. Refusing every direct read, set or not, was dropped too: `os.getenv("LOCAL_RANK", 0)` is common and harmless.
 
 A job carries the names of its author's variables, so that its steps refuse what a local run would. It gets the values of `env` from its author, so nodes compare nothing.
 Libraries' settings stay in the environment, but the plug-in's own code is refused them. A plain list of prefixes would have passed `HF_MODEL` unrecorded.

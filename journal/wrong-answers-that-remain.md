@@ -20,7 +20,7 @@
 | State that a plug-in keeps for a few steps | [Larger samples](#larger-samples) | A fork in every step, and for one worker's state a fork for every input |
 | A large frozen file that rots while it is open | [Hashing after each call, or only once pages have left the cache](#files-that-rot) | Locking its pages in memory, for which users get 8 MiB. Not built |
 | A processor that always gets one float32 distance wrong | [An exact check](bugs/distance-wrong-twice-alike.md), which only 8-bit inputs allow, and [sums of rows](#sums-of-distances) | A second machine with the same pieces, so twice the traffic. Not built |
-| A variable that is sought in a library's copy of the environment, or in one with new keys | [Stand-ins](bugs/copy-of-variables-gives-default.md), which mend the plug-in's plain copies | A refusal of every copy. That would turn away `subprocess` and many libraries |
+| A variable that a copy of the environment is asked for | [A refusal by the names that files spell](declared-inputs.md#variables), and [stand-ins](bugs/copy-of-variables-gives-default.md), which broke sound plug-ins | A refusal of every copy. That would turn away `subprocess` and many libraries |
 | What the real disk and native code tell a plug-in, and signals in native file calls | [The listener](file-calls.md), and [two additions to it](#native-calls) | [A mount namespace](sandbox.md), which containers and Ubuntu 24.04 refuse |
 
 ## Larger samples

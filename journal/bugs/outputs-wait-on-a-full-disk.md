@@ -6,4 +6,4 @@
 - **Fix.** The pack is made in memory, and sent from there if the disk has no room. A keeper then does not count itself towards the majority. The earlier pack and the index are read into memory too.
 - **Not done.** Deleting files as they are packed would free room also on a sole keeper, but a crash would then lose them. So outputs still wait while most keepers are full, as every step does.
 - **Cost.** For a moment, up to 256 MiB more memory for each of the four jobs that a node hands over at once.
-- **Test.** `test_a_disk_that_stays_full_sends_each_stay_to_a_majority` in tests/service/test_outbox.py. It replaces an expected failure that asked this of a sole keeper. On real nodes, all files arrived from an ext4 image that was full to its last block.
+- **Test.** `test_a_disk_that_stays_full_sends_each_stay_to_a_majority` in tests/service/test_outbox.py. The case of a sole keeper stays an expected failure. On real nodes, all files arrived from an ext4 image that was full to its last block.

@@ -215,9 +215,13 @@ def test_a_machine_whose_disk_has_died_is_needed_only_until_the_job_closes(node)
     assert not node.table.jobs_on(0, 4)
 
 
-def test_outputs_that_have_filled_the_only_keepers_disk_arrive(node, monkeypatch):
+@pytest.mark.parametrize(
+    "room",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no keeper has room for the pack"))],
+)
+def test_outputs_that_have_filled_the_only_keepers_disk_arrive(node, monkeypatch, room):
     def scratch(plain=node.files.blobs.scratch):
-        if len([*node.disk.glob("**/logs/*")]) > 2:
+        if len([*node.disk.glob("**/logs/*")]) > room:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         return plain()
 
