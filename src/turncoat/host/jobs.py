@@ -33,6 +33,7 @@ class Jobs:
         set_patience(scale)
         self.on_spoilt = on_spoilt
         self.inbox, self.fail, self.pool = inbox, fail, ThreadPool("job", THREADS)
+        self.is_loop_needed: Callable[[], bool] = bool  # so that it gives no job the right of way
         self._recorded, self._failures = 0, list[tuple[int, Callable[[], None]]]()
 
     def on_recorded(self, step: int) -> None:
@@ -50,7 +51,7 @@ class Jobs:
 
     def submit_first(self, work: Callable[[], None]) -> None:
         """With the right of way."""
-        self.pool.submit(RightOfWay(self.inbox.post_first).run, work)
+        self.pool.submit(RightOfWay(self.inbox.post_first, self.is_loop_needed).run, work)
 
     def later(self, delay_s: float, call: Callable[..., None], *args: Any) -> asyncio.TimerHandle:
         return asyncio.get_running_loop().call_later(delay_s, call, *args)

@@ -217,6 +217,12 @@ class Host:
         """Whether the next seal's candidate could begin its step at once."""
         return not self._is_too_far(self._seals)
 
+    @property
+    def holds_up_a_commit(self) -> bool:
+        """Whether other hosts wait for this one's part in a step that it has built."""
+        has_others = self.begin is not None and len(self.begin.members) > 1
+        return has_others and any(each.candidate and not each.is_stored for each in self._seals)
+
     def _is_too_far(self, seals: Sequence[HostSeal]) -> bool:
         """Whether a candidate on top of these must wait. What it owes the keepers follows from commits."""
         return len(seals) > self._setting.most_ahead or any(

@@ -279,6 +279,11 @@ class HostSeal:
     def owes(self, keeper: int) -> bool:
         return bool(self._propose and keeper in self._propose.keepers) and keeper not in self._acks
 
+    @property
+    def is_stored(self) -> bool:
+        """With all keepers that this host serves."""
+        return self._propose is not None and not any(map(self.owes, self._propose.keepers))
+
     def _set_deadline(self) -> None:
         """Owners repeat what took this host `took_s`, which the last inputs have also waited behind."""
         if (self.candidate or self._is_cut_short) and self._is_checked and self._spec.exchange.late == "drop":

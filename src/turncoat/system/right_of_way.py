@@ -15,8 +15,11 @@ _local = threading.local()
 
 
 class RightOfWay:
-    def __init__(self, post: Callable[[Callable[[], None]], None]) -> None:
-        """`post` has the loop make a call."""
+    def __init__(
+        self, post: Callable[[Callable[[], None]], None], is_needed: Callable[[], bool] = bool
+    ) -> None:
+        """`post` has the loop make a call. While that `is_needed`, it does not stand by."""
+        self._is_needed = is_needed
         self._post, self._is_free, self._left_s = post, threading.Event(), MOST_S
         self.take_back()
 
@@ -30,6 +33,8 @@ class RightOfWay:
 
     def stand_by(self) -> None:
         """On the loop's thread."""
+        if self._is_needed():
+            return
         began = time.monotonic()
         self._is_free.wait(self._left_s)
         self._left_s -= time.monotonic() - began

@@ -62,6 +62,7 @@ class Runner:
         self._phases, self._at, self._may_work, self._agent = phases, at, may_work, agent
         lab = services.lab  # a plug-in would notice a request in vain, and a fault would miss its moment
         self._asks_early = not (services.manifest.spec.fault or lab.plugins() or lab.learns)
+        jobs.is_loop_needed = lambda: agent().host.holds_up_a_commit
         self.mailbox, self.lull = Mailbox(), Lull()
         self._draft_timer: TimerHandle | None = None
         self._unnoted: list[TicketJob] = []  # of the seals whose work has not ended

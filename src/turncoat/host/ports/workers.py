@@ -30,6 +30,7 @@ from turncoat.worker.adoptions import ADOPTED_FOLDER, BULLETIN_BYTES, Bulletin, 
 from turncoat.worker.frames import FirstFrame, ForkServerSetup
 
 AWAKE_PER_CORE, LEAST_AWAKE = 1.25, 8  # workers
+SHARING_FACTOR = 2  # for hosts whose workers share all cores, so that the last takes those that others leave
 
 
 class WorkerPorts(BasePorts):
@@ -66,7 +67,8 @@ class WorkerPorts(BasePorts):
         with starting_off(spared):
             switchboard = Switchboard(manifest.public_keys, config.cores)
         take_short_turns(hurried)
-        switchboard.pace(max(LEAST_AWAKE, int(AWAKE_PER_CORE * config.cores)))
+        within_reach = config.cores * (SHARING_FACTOR if config.home and not is_alone else 1)
+        switchboard.pace(max(LEAST_AWAKE, int(AWAKE_PER_CORE * within_reach)))
         if spec.exchange.late == "drop":  # or else the step would wait for the answer behind the flood
             switchboard.slow_floods(Timing.flood_frame_s)
         posted = Bulletin(bulletin.data)
