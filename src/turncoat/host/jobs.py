@@ -97,8 +97,8 @@ class TicketJob:
             work()
         except Refused as refused:
             self._jobs.inbox.post(self._jobs.on_spoilt, refused.ticket.attempt, refused.senders)
-        except Abandoned:
-            pass
+        except Abandoned as abandoned:  # a dropped guess keeps it, and the frames in it keep that guess
+            abandoned.__traceback__ = abandoned.__context__ = None
         except (PluginError, SpecError, Miscomputed) as error:
             failure = Failure.of(error)
             if isinstance(error, Unanswered | Hindered):  # whether or not it was abandoned meanwhile
