@@ -38,6 +38,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [one-computer](one-computer.md) | What lies in series on one computer, and what shortens it? |
 | [head-start](head-start.md) | How soon can the next inputs begin? |
 | [right-of-way](right-of-way.md) | Who gets the GIL while all cores wait? |
+| [four-hosts-tail](four-hosts-tail.md) | Why did commits come unevenly with four hosts on one computer? |
 | [group-sums](group-sums.md) | How can sums be short, within 0.1% and checked by algebra? |
 | [four-rounds](four-rounds.md) | How few rounds and bytes can a step take between machines? |
 | [packed-pieces](packed-pieces.md) | How few bytes and rounds can the median and Krum take between machines? |

@@ -97,7 +97,7 @@ takes 400 to 1,200 MB now has room for two. Smaller ones were not timed so, and 
 The wrong guess was that a quicker loop would even the commits out. It cut the median to about 141 ms, but an eighth of the commits then came within 60 ms of the one before,
 and the mean stayed. The checks still take about as long as a step, so in the second turn they used up the second step's room too.
 
-**In turns with 0.7.0 the p99 is still longer**, by about a tenth: see [the figures](../docs/figures.md#against-070). With `--machines 4` it is half as long again. Those hosts have room for one step, and two were not tried there.
+**In turns with 0.7.0 the p99 is still longer**, by about a tenth: see [the figures](../docs/figures.md#against-070). With `--machines 4` it was half as long again, [for another reason](four-hosts-tail.md).
 
 ## What stands in the way
 
