@@ -15,7 +15,9 @@ def test_that_is_from_its_candidate_until_its_keepers_have_the_step(monkeypatch,
     seen = {}
 
     def watch(owner, name, host_of):
-        def call(self, *given, real=getattr(owner, name)):
+        real = getattr(owner, name)
+
+        def call(self, *given):
             real(self, *given)
             seen.setdefault(name, set()).add(host_of(self).holds_up_a_commit)
 
