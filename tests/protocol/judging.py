@@ -17,6 +17,7 @@ class Judging:
         self.machines = [machine for machine in range(machines) if machine not in gone]
         self.relief, self.now, self.found = Relief(setting, timing or Timing(), 0, known, 0.0), 0.0, set()
         self._setting, self._gone, self._step_s = setting, gone, step_s
+        self.commits = True
         self.begin(self.machines)
 
     def begin(self, machines):
@@ -28,6 +29,8 @@ class Judging:
     def report(self, gauges=lambda machine: {}, stragglers=None, transit=lambda sender, receiver: 0.1):
         """`stragglers` and `transit` give shares of the time."""
         self.now += (over_s := Timing.vitals_s)
+        if self.commits:
+            self.relief.committed_at = self.now
         for machine in self.machines:
             others = [other for other in self.machines if other != machine]
             waited = Waited(

@@ -75,6 +75,19 @@ def test_a_leader_whose_own_link_makes_it_put_out_sound_machines_goes_at_once(ba
     assert judging.relief.relieved() == named
 
 
+@pytest.mark.parametrize(("lost", "named"), [(200, {0}), (30, set())])
+def test_a_link_that_chokes_while_nothing_commits_goes_soon_also_in_a_recovery(lost, named):
+    def gauges(machine):
+        segments = {peer: (SENT, lost * (0 in (machine, peer))) for peer in range(5) if peer != machine}
+        return {"segments": segments, "recovers": True}
+
+    judging = Judging(5)
+    judging.commits = False
+    for _ in range(3):
+        judging.report(gauges)
+    assert judging.relief.relieved() == named
+
+
 def test_reports_that_have_piled_up_behind_a_cut_count_once():
     judging = Judging(4)
     report(judging, lambda *pair: 3 in pair)

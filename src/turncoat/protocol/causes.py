@@ -18,8 +18,11 @@ BUSY_FACTOR = 2.5  # or so many times the others'
 IDLE_LOSS, LEAST_BUSY = 1 / 3, 0.05  # of the time that an idle machine wants, if it wants so much
 SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05  # times the others', and of a step
 LOSSY_SHARE, LOSSY_FACTOR = 0.01, 5.0  # of its packets, and times the others' share
+CHOKED_SHARE = 0.05  # more than the bursts of a recovery lose
 ECHO_FACTOR, ECHO_S = 1.5, 0.01  # times the leader's round trip, and so much more
 LOOKS = 4  # reports, in one of which a shared link lets a probe through at full speed
+
+Shares = tuple[float, float]  # of the packets that a machine loses, and the others
 
 
 class Cause(NamedTuple):
@@ -34,7 +37,7 @@ class Causes:
         self._all: Mapping[int, Vitals] = {}
         self._usual: tuple[float, float] | None = None  # `still` and `busy`
         self._usual_withheld = 1.0
-        self._lossy: deque[dict[int, Cause]] = deque(maxlen=LOOKS)  # an idle link loses some now and then
+        self._lossy: deque[dict[int, Shares]] = deque(maxlen=LOOKS)  # an idle link loses some now and then
         self._echoes_s = defaultdict[int, deque[float]](lambda: deque(maxlen=LOOKS))
 
     def take_stock(self, latest: Mapping[int, Vitals], slow: Collection[int]) -> None:
@@ -77,7 +80,12 @@ class Causes:
         return Cause("processor", "its hypervisor withholds its cores", loss) if loss >= IDLE_LOSS else None
 
     def packets(self, machine: int) -> Cause | None:
-        return next((each[machine] for each in self._lossy if machine in each), None)
+        if shares := next((each[machine] for each in self._lossy if machine in each), None):
+            return Cause("link", "it loses {:.1%} of its packets, and others {:.1%}".format(*shares), 1.0)
+        return None
+
+    def is_choked(self, machine: int) -> bool:
+        return any(each[machine][0] >= CHOKED_SHARE for each in self._lossy if machine in each)
 
     def is_narrow(self, machine: int, leader: int) -> bool:
         """Of a link that has been named. It is idle, so it and the leader's are probed."""
@@ -103,7 +111,7 @@ class Causes:
         return Cause("processor", f"its cores are {vitals.busy:.0%} busy, and the others' {usual:.0%}", loss)
 
 
-def _lossy(latest: Mapping[int, Vitals]) -> Iterator[tuple[int, Cause]]:
+def _lossy(latest: Mapping[int, Vitals]) -> Iterator[tuple[int, Shares]]:
     """A loss shows at the sender alone, so it counts for both ends, but not if it is one partner's."""
     sent, resent = Counter[int](), defaultdict[int, Counter[int]](Counter)
     for machine, vitals in latest.items():
@@ -117,7 +125,7 @@ def _lossy(latest: Mapping[int, Vitals]) -> Iterator[tuple[int, Cause]]:
         share = (each.total() - max(each.values())) / max(1, sent[machine])
         usual = (all_resent - each.total()) / max(1, all_sent - sent[machine])
         if share > max(LOSSY_SHARE, LOSSY_FACTOR * usual):
-            yield machine, Cause("link", f"it loses {share:.1%} of its packets, and others {usual:.1%}", 1.0)
+            yield machine, (share, usual)
 
 
 def _withheld(vitals: Vitals) -> float:

@@ -259,6 +259,7 @@ class Membership:
 
     def on_committed(self, entries: EntryTable, now: float) -> None:
         self._committed_at, self._planned, self._replayed, self._recalled = now, {}, set(), set()
+        self.relief.committed_at = now
         self.moves.on_committed(entries, now)
 
     def on_vitals(self, machine: int, vitals: Vitals, typical_step_s: float) -> None:

@@ -25,7 +25,7 @@ from turncoat.protocol.timing import Timing
 
 # `Timing` has the cost of a change, and the probation.
 CHANGE_STEPS = 2.0  # that a change costs, if that is more
-LEADER_SHARE = 0.5  # of that, for a leader who makes changes of its own by putting sound machines out
+LEADER_SHARE = 0.5  # of that, for a link that stalls the run, or makes the leader put sound machines out
 RETRIAL_SHARE = 0.3  # likewise for a machine that is back and still robbed. Its probation then doubles twice
 LEAST_SHARE = 0.1  # by which any relief lengthens a step, since stripes and groups of workers move whole
 TRANSIT_FACTOR = 2.0  # times the usual, for which frames may travel while the slowest of the others do
@@ -94,6 +94,7 @@ class Relief:
         self._evicted_at: dict[int, float] = {}
         self.strains: dict[int, float] = {}  # by their gauges, as of the last relief, so that plans hold
         self.out_of_touch: Collection[int] = ()  # in an outage that has yet to be counted
+        self.committed_at = now  # the last step
         self.grace_s = 0.0  # as in `Crowding`
         self._stock_at = now - timing.vitals_s
         self._publish()
@@ -158,7 +159,9 @@ class Relief:
         if now - self._stock_at >= self._timing.vitals_s:
             self._take_stock(now)
         self._look_at_disk(machine, chart, vitals, now, step_s, is_excused)
-        misleads = machine == self._leader and self._misleads(now)
+        is_stalled = now - self.committed_at > CHANGE_STEPS * step_s + self._timing.dead_s + self.grace_s
+        chokes = bool(step_s) and is_stalled and machine in self._shares and self._causes.is_choked(machine)
+        misleads = chokes or (machine == self._leader and self._misleads(now))
         if chart.is_out:  # it has no inputs to time
             chart.causes.append(
                 self._causes.theft(vitals) or self._causes.worst(machine, vitals, step_s, 1.0)
