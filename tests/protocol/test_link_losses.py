@@ -40,10 +40,10 @@ def test_a_lossy_link_is_named_alone(machines, is_lossy):
     assert named(machines, is_lossy, watched=7 if machines == 8 else 6) == {(2, "link")}
 
 
-def test_a_lossy_link_is_back_within_a_probation_of_its_last_loss():
+def test_the_probation_of_a_lossy_link_runs_from_its_last_loss():
     judging = Judging(4)
     for count in range(20 + round(Timing.probation_s / Timing.vitals_s)):
-        assert judging.relief.slow or not 10 <= count <= 20
+        assert judging.relief.slow or count < 10
         report(judging, lambda sender, _, count=count: sender == 2 and count < 20)
     assert not judging.relief.slow
 

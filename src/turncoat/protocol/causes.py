@@ -84,6 +84,10 @@ class Causes:
             return Cause("link", "it loses {:.1%} of its packets, and others {:.1%}".format(*shares), 1.0)
         return None
 
+    def losing(self) -> Collection[int]:
+        """Those who lost packets by the newest look."""
+        return self._lossy[0].keys()
+
     def is_choked(self, machine: int) -> bool:
         return any(each[machine][0] >= CHOKED_SHARE for each in self._lossy if machine in each)
 

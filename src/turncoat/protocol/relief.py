@@ -64,7 +64,7 @@ class _Chart:
     causes: deque[Cause | None] = field(default_factory=lambda: deque([None] * FRESH_REPORTS, FRESH_REPORTS))
     bad_syncs: int = 0  # reports in a row
     slow: Slow | None = None
-    changed_at: float = -math.inf  # when it was last named or let off
+    changed_at: float = -math.inf  # when it was last named or let off, or its named link lost packets
     times: int = 0  # that it has been named without a long rest between, with failed tries twice
 
     @property
@@ -315,6 +315,9 @@ class Relief:
         self._publish()
         latest = {machine: chart.vitals for machine, chart in self._charts.items() if chart.vitals}
         self._causes.take_stock(latest, {slow.machine for slow in self.slow})
+        for chart in (self._charts[machine] for machine in self._causes.losing() if machine in latest):
+            if chart.slow and chart.slow.part == "link":  # its probation begins anew
+                chart.changed_at = max(chart.changed_at, chart.reported_at)
         self._stock_at = now
 
 
