@@ -12,7 +12,7 @@ protocol/relief.py has it, with its constants. exchange/waits.py measures, and p
 - **Its cap.** That counts only up to the share of its speed that the machine's own gauges say it has lost, and not at all below a fifth.
 - **The link.** Each frame carries its sender's time, and the quickest frame sets the offset of the clocks. A machine is charged the time in which frames to it, or from it, travel, beyond twice the usual.
 - **The debt** grows by the charge less the others' extra share, which is the machine's share of the work and at least 10%. Machines that are as slow count as a group. At 1 s, or two steps, it goes.
-- **The return** comes after 7 s, doubling, once the cause no longer shows.
+- **The return** comes after 7 s, doubling, once the cause no longer shows. A named link's time runs from its last loss of packets.
 
 A leader's `phases.jsonl` has each machine's `accounts` under `vitals`: the shares `in_rounds`, `in_transit`, `for_inputs`, `explained` and `charge`, and the debt in seconds.
 
@@ -53,6 +53,21 @@ The simulator's changes are cheaper than real ones, which cost a step of 0.25 to
 The count of outages and the hung disk stay as they were. The stage in which a machine lost only its stripes is gone: most of a robbed machine's delay
 is its workers', and it cost an attempt of its own. A mild slowness is now relieved later than before: a step that is a third longer, after about 5 s and not 2.5.
 
+## What it costs
+
+These limits of 0.8.0's tests are not met. Each is an expected failure, beside a test of today's behaviour.
+
+| Case | 0.8.0's limit | Now |
+| --- | --- | --- |
+| One of 4 machines stands still 90% of the time, at 60M parameters and steps of 10 s | Relieved in 15 s | 31.5 s |
+| One of 4 loses 30%, and its inputs are awaited, with steps of 0.19 s | 6 s | 20.5 s |
+| One of 5 has full cores and inputs that take twice as long, with steps of 4 s | 5 s | 27.5 s |
+| One of 6 is crowded for 4 s | Still out 6.5 s after that | Back after 4.8 s |
+
+The second gains only 5% of the time by its relief, and the third 30%, against a change that costs 8 s. To meet those limits the rule would have to ignore cost.
+Waiving the two steps for a gross cause might meet the first, but a change does cost whole steps, so it was not built. Nor was a processor's probation from its last sign,
+which would keep robbed machines out for longer than in the runs that were timed.
+
 ## What other luck showed
 
 New messages give every seed of the simulator other times. Five tests then failed.
@@ -61,8 +76,8 @@ New messages give every seed of the simulator other times. Five tests then faile
 | --- | --- | --- |
 | Seed 6000117 | Of two machines that cannot hear each other, each attempt could keep the one without workers | The one with workers stays |
 | Seed 6000257 | A run waited 8 s at its start for the links of a machine that it leaves idle | It does not |
-| Seed 6000161, starved | One piece of work takes 5 to 16 s on a machine that is 11 times as slow. The old code broke Live in 22 of 30 such draws | Live allows the time that slowness adds to that piece. It also showed that waits in checks, and reports without a frame, were not charged |
-| The limits on a return | They were each case's own draw. The mean of 120 cases was 3.30 s before, and is 3.31 | The same limits, paired in order of size, and one on the mean |
+| Seed 6000161, starved | One piece of work takes 5 to 16 s on a machine that is 11 times as slow. The old code broke Live in 22 of 30 such draws | Live allows the time that slowness adds to that piece, if it is over 5 s. It also showed that waits in checks, and reports without a frame, were not charged |
+| The limits on a return | They were each case's own draw. The mean of 120 cases was 3.30 s before, and is 3.31 | The same limits, and one on the mean. For a power loss alone they are paired in order of size |
 | A store that stops moving | It is sealed again after 10 s, so Live's 10 s held only between two of its looks | The gap is asserted, under 10.25 s |
 
 ## Not tried

@@ -10,3 +10,4 @@
 - **What is left:** with steps of 0.5 s, ten of eleven trials had gaps of 0.9 to 2.8 s. The other had 5.1 s, which led to the rule on 5%. With that rule, on cores that were 86 to 98% busy, three had 2.6, 3.0 and 5.3 s.
   The leader names itself about 1 s after its first losses, but must write that to etcd over the same link, which takes 1 to 1.5 s more. The status may name others meanwhile.
 - **Test:** `test_a_leader_whose_own_link_makes_it_put_out_sound_machines_goes_at_once` in tests/protocol/test_link_losses.py.
+  What is left has no expected failure. The simulator counts no lost packets, and with the leader's link at 10 Mbit/s its longest gap was 0.5 to 0.7 s in six seeds.

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from tests.protocol.judging import Judging
+from tests.test_known_issues import holds, known
 from turncoat.host.health import gauges
 from turncoat.protocol.lead import Lead, Slow
 from turncoat.protocol.messages import Vitals
@@ -14,6 +15,7 @@ from turncoat.protocol.timing import Timing
 from turncoat.protocol.vitals import Monitor
 
 Times = namedtuple("Times", "user steal")
+LATE = known("on few machines or with long steps, a slow machine's debt takes long to reach a change's cost")
 
 
 def only(victim, **gauges):
@@ -34,6 +36,18 @@ def test_a_robbed_machine_whose_inputs_are_awaited_loses_its_workers(still, awai
         judging.relief.on_awaited([2], awaited * Timing.vitals_s)
         judging.report(only(2, still=still))
     assert [(slow.machine, slow.taken) for slow in judging.relief.slow] == [(2, "workers")] * named
+
+
+@pytest.mark.parametrize(
+    ("still", "awaited", "reports", "named"),
+    [(0.3, 0.05, 41, 0), (0.1, 0.9, 41, 0), (0.3, 0.3, 41, 1), pytest.param(0.3, 0.3, 12, 1, marks=LATE)],
+)
+def test_so_does_one_of_only_four_machines(still, awaited, reports, named):
+    judging = Judging(4, step_s=0.19)
+    for _ in range(reports):
+        judging.relief.on_awaited([2], awaited * Timing.vitals_s)
+        judging.report(only(2, still=still))
+    holds([(slow.machine, slow.taken) for slow in judging.relief.slow] == [(2, "workers")] * named)
 
 
 @pytest.mark.parametrize(("machines", "named"), [(3, 0), (16, 1)])
@@ -70,30 +84,45 @@ def test_theft_in_pauses_too_short_to_see_counts_as_time_in_which_the_host_did_n
     assert ports.send.call_args.args[1].still == pytest.approx(0.2)
 
 
-@pytest.mark.parametrize(("reports", "is_named"), [(8, False), (30, True)])
-def test_a_host_of_a_large_model_may_stand_still_for_part_of_a_step(reports, is_named):
-    judging = Judging(4, Timing.for_size(60_000_000), step_s=2.0)
+@pytest.mark.parametrize(
+    ("step_s", "reports", "is_named"),
+    [(2, 8, False), (2, 30, True), (10, 8, False), (10, 63, True), pytest.param(10, 30, True, marks=LATE)],
+)
+def test_a_host_of_a_large_model_may_stand_still_for_part_of_a_step(step_s, reports, is_named):
+    judging = Judging(4, Timing.for_size(60_000_000), step_s=step_s)
     for _ in range(reports):
         judging.report(only(1, still=0.9), {1: 0.9})
-    assert bool(judging.relief.slow) == is_named
+    holds(bool(judging.relief.slow) == is_named)
 
 
 def test_a_slow_sync_with_nothing_to_compare_names_no_disk():
-    known = [Slow(machine, "processor", "workers", "") for machine in (3, 4)]
-    relief = Judging(5, known=known).relief
+    slow = [Slow(machine, "processor", "workers", "") for machine in (3, 4)]
+    relief = Judging(5, known=slow).relief
     for report in range(8):
         relief.on_vitals(0, Vitals(Timing.vitals_s, 0.0, 0.5, 9.0), report * Timing.vitals_s, 0.2)
-    assert list(relief.slow) == known and not relief.suspicion(0)
+    assert list(relief.slow) == slow and not relief.suspicion(0)
 
 
-@pytest.mark.parametrize("gone", [(), (3,)], ids=str)
-def test_a_machine_is_not_blamed_for_the_time_of_workers_that_it_has_taken_over(gone):
-    judging = Judging(8, gone=gone)
-    judging.relief.on_inputs(dict.fromkeys(judging.machines, 1.0) | {7: 2.0})
-    for _ in range(10):
-        judging.relief.on_awaited([7], Timing.vitals_s / 2)
-        judging.report(only(7, busy=1.0))
-    assert bool(judging.relief.slow) == (not gone)
+@pytest.mark.parametrize(
+    ("machines", "step_s", "reports", "gone"),
+    [
+        (8, 0.2, 10, ()),
+        (8, 0.2, 10, (3,)),
+        (5, 4.0, 55, ()),
+        (5, 4.0, 55, (3,)),
+        pytest.param(5, 4.0, 10, (), marks=LATE),
+    ],
+    ids=str,
+)
+def test_a_machine_is_not_blamed_for_the_time_of_workers_that_it_has_taken_over(
+    machines, step_s, reports, gone
+):
+    judging, last = Judging(machines, gone=gone, step_s=step_s), machines - 1
+    judging.relief.on_inputs(dict.fromkeys(judging.machines, 1.0) | {last: 2.0})
+    for _ in range(reports):
+        judging.relief.on_awaited([last], Timing.vitals_s / 2)
+        judging.report(only(last, busy=1.0))
+    holds(bool(judging.relief.slow) == (not gone))
 
 
 def out_s(judging, gauges):

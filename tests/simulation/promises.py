@@ -278,8 +278,8 @@ class Live(Checker):
             self._slow_until = max(self._slow_until, self.world.clock.now + wait_s)
 
     def on_slowed(self, more_s):
-        """So is a slow machine, for the time that it adds to a starved thread's work."""
-        if more_s:
+        """So is a slow machine, for the time that it adds to a starved thread's work, if that is long."""
+        if more_s > RECOVERY_S / 2:
             self._slow_until = max(self._slow_until, self.world.clock.now + more_s)
 
     def on_decided(self, ticket, decision):

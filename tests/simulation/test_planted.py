@@ -185,7 +185,7 @@ def a_stall_is_not_reported(patch):
     patch(Leader, "_patience_for_status_s", lambda self: float("inf"))
 
 
-@against("Live", 5_000_048)
+@against("Live", 5_000_124)
 def an_overdue_proposal_is_awaited_for_ever(patch):
     original = Host.on_lead
     patch(Host, "on_lead", lambda self, lead, overdue: original(self, lead, 0))

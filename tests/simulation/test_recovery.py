@@ -76,7 +76,7 @@ MOST_OUT_S = {
 
 @pytest.mark.parametrize("kind", ["kill_host", "lose_power", "freeze"])
 def test_commits_resume_soon_without_a_machine_and_its_workers_return(kind):
-    """Any new message gives each case other luck, so times and limits are paired in order of size."""
+    """After a power loss any new message gives a case other luck, so those are paired in order of size."""
     outs_s, limits_s = [], sorted(chain(*MOST_OUT_S[kind]))
     for moment, seed in product(MOMENTS, SEEDS):
         fault = Fault(kind, FAULT_STEP, moment, 0, 2.0, "any" if seed else "leader")
@@ -85,6 +85,7 @@ def test_commits_resume_soon_without_a_machine_and_its_workers_return(kind):
         last_short = max(record.step for record in world.records if record.left_out)
         out_s = commit_times(events)[last_short - 1] - next(event[0] for event in events if event[1] == kind)
         assert last_short < 49
+        assert kind == "lose_power" or out_s <= MOST_OUT_S[kind][MOMENTS.index(moment)][seed]
         outs_s.append(out_s)
     assert all(out_s <= limit_s for out_s, limit_s in zip(sorted(outs_s), limits_s, strict=True))
     assert mean(outs_s) <= mean(limits_s) - 0.1

@@ -10,6 +10,7 @@ from tests.simulation.lab import Traits
 from tests.simulation.scenario import FIRST_SLOW_SEED, Scenario, make_scenario
 from tests.simulation.workers import Liar
 from tests.simulation.world import World, simulate
+from tests.test_known_issues import holds, known
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
 from turncoat.queue.machine.fitness import HUNG_S
@@ -64,6 +65,7 @@ def test_a_slow_machine_loses_its_workers_and_gets_them_back_once(kind, part, ai
     run = Watched(38, [Fault(kind, FAULT_STEP, "Seal", 0, 20.0, aim)], seed=len(kind + str(aim)))
     ((struck_at, machine),) = run.struck
     assert run.story == [[], [(machine, part, "workers")], []]
+    assert kind != "cap_link" or run.named[int(10 * (struck_at + 2)) - 1]  # found within two seconds
     assert run.speed(struck_at + 6, struck_at + 20) > 0.8
     assert run.admitted > 0.95 and run.world.records[-1].left_out == []
     assert machine in run.world.nodes[machine].agent.host.begin.placement
@@ -73,6 +75,13 @@ def test_a_long_healthy_past_does_not_count_as_probation():
     run = Watched(26, [Fault("crowd", 200, "Seal", 0, 4.0, PLAIN)])
     out_s = run.named.count([(PLAIN, "processor", "workers")]) / 10
     assert run.struck[0][0] > Timing.probation_s and out_s >= Timing.probation_s
+
+
+@known("a processor's probation runs from its relief")
+def test_the_probation_of_a_slow_processor_runs_from_its_last_sign():
+    run = Watched(26, [Fault("crowd", 200, "Seal", 0, 4.0, PLAIN)])
+    assert run.struck[0][0] > Timing.probation_s
+    holds(run.named[-1] == [(PLAIN, "processor", "workers")])
 
 
 @pytest.mark.parametrize("hung", [[0], [1], [0, 1]], ids=str)
