@@ -62,7 +62,8 @@ class _Chart:
     awaited_s: float = 0.0  # by the leader, since its last report
     input_s: float = 0.0  # until half of its inputs were in, at the last seal
     causes: deque[Cause | None] = field(default_factory=lambda: deque([None] * FRESH_REPORTS, FRESH_REPORTS))
-    bad_syncs: int = 0  # reports in a row
+    was_left_out: bool = False  # half of them, at any seal since its last report
+    bad_syncs: float = 0  # reports, less those without at the `CALM_RATE`
     slow: Slow | None = None
     changed_at: float = -math.inf  # when it was last named or let off, or its named link lost packets
     times: int = 0  # that it has been named without a long rest between, with failed tries twice
@@ -142,6 +143,7 @@ class Relief:
         self._usual_input_s = _middle(times_s.values())
         for machine, chart in self._charts.items():
             chart.input_s = times_s.get(machine, 0.0)
+            chart.was_left_out |= chart.input_s == math.inf
 
     def on_vitals(
         self, machine: int, vitals: Vitals, now: float, step_s: float, is_excused: bool = False
@@ -261,13 +263,18 @@ class Relief:
     def _look_at_disk(
         self, machine: int, chart: _Chart, vitals: Vitals, now: float, step_s: float, is_excused: bool
     ) -> None:
-        """A slow keeper holds up etcd, which no host sees. Of two machines, only a hang is surely its own."""
+        """No host waits for a keeper that holds up etcd, nor for workers whose logs make them miss steps.
+
+        Of two machines, only a hang is surely its own.
+        """
+        was_left_out, chart.was_left_out = chart.was_left_out, False
         is_hung = vitals.sync_s > HUNG_SYNC_S * self._timing.scale + self.grace_s
         counts = is_hung or chart.slow or not (is_excused or self.grace_s or len(self._charts) == 2)
         cause = self._causes.disk(machine, vitals, step_s) if counts else None
-        chart.bad_syncs = chart.bad_syncs + 1 if cause else 0
-        if cause and chart.bad_syncs >= (FRESH_REPORTS - 1) * self._timing.scale:
-            self._name(machine, cause, "workers" if is_hung else "nothing", now)
+        enough = (FRESH_REPORTS - 1) * self._timing.scale
+        chart.bad_syncs = min(enough, chart.bad_syncs + 1) if cause else max(0, chart.bad_syncs - CALM_RATE)
+        if cause and chart.bad_syncs >= enough:
+            self._name(machine, cause, "workers" if is_hung or was_left_out else "nothing", now)
 
     # Going and coming
 

@@ -1,0 +1,9 @@
+# stalling-disk-keeps-its-workers
+
+- **Found by** a model tester, in [relief by cost](../relief-by-cost.md) before its release.
+- **Showed:** one disk of four stalled for 0.4 s at a time. Over 15 s, 4 to 16% of the inputs were left out, where 0.8.0 left out 1.5 to 5%.
+- **Cause:** its workers waited for their logs, and the steps went on without them. So nobody waited, and only a report whose last seal and last sync were both slow was charged.
+  One quick sync also began the count of slow ones anew.
+- **Fix:** a quick sync takes half of one off that count. A disk that is found slow loses its workers if any seal since its last report lacked half of their inputs.
+- **Cost:** a disk that has recovered may stay named for up to 3 s longer.
+- **Test:** `test_a_disk_that_stalls_in_spells_loses_its_workers_if_steps_lack_them` in tests/protocol/test_blame.py.
