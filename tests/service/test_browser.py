@@ -89,7 +89,7 @@ def test_the_dashboard_shows_a_conviction_and_a_stall_to_whoever_has_a_token(pag
     page.get_by_role("link", name=AWKWARD).click()
 
     expect(page.locator("main h1")).to_have_text(AWKWARD)
-    expect(page.locator("#stalls tbody tr").first).to_contain_text("11")
+    expect(page.locator("#stalls tbody td").first).to_have_text("11")  # a row has a date too
     expect(page.locator("#stalls tbody tr").first).to_contain_text(admin.job(job).reason[:10])
     workers = page.locator(".workers .worker")
     expect(workers.nth(0)).to_have_class("worker admitted")

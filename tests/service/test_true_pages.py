@@ -16,7 +16,7 @@ from tests.service.test_tokens import paused
 from tests.support import eventually
 from turncoat.report.compare import percent
 from turncoat.report.page import write_report
-from turncoat.results.events import read_events
+from turncoat.results.events import Event, log_event, read_events
 from turncoat.results.files import read_metrics
 from turncoat.server.dashboard.views import Watch
 
@@ -210,6 +210,29 @@ def test_a_restart_leaves_nothing_of_the_session_and_a_stall_lasts_until_its_can
     number, unit = lasted.inner_text().split()
     unit_s = {"s": 1, "min": 60}[unit]  # to which it is rounded
     assert least_s / unit_s - 0.5 <= float(number) <= (time.time() - submitted) / unit_s + 0.5
+
+
+def test_a_page_that_has_the_result_still_awaits_the_jobs_ending(page, cluster, tmp_path):
+    """A job's summary is written before its ending is logged, and only that gives its last stall a length."""
+    folder = make_run(tmp_path / "run")
+    step, views = len(read_metrics(folder)), []
+    (folder / "events.jsonl").write_text("")
+    for at, state in enumerate(["stalled", "starting"]):
+        log_event(folder, Event(time=1000.0 + at, kind="state", step=step, state=state))
+    [job] = cluster.admin.submit(cluster.spec, ["steps=1"])
+    cluster.admin.wait(job)
+
+    def serve(route):
+        views.append(view := json.loads(Watch(folder).view()) | {"step": 1})
+        route.fulfill(json=view)
+
+    page.route("**/view", serve)
+    sign_in(page, f"{cluster.url()}/#/job/{job}", cluster.token)
+    expect(lasted := page.locator("#stalls tbody td:nth-child(3)")).to_have_text("unknown")
+    assert views[0]["result"]
+    log_event(folder, Event(time=1012.0, kind="state", step=step, state="stopped", text="cancelled by ann"))
+    expect(lasted).to_have_text(re.compile(r"^12\ss$"))
+    assert views[-1]["is_final"]
 
 
 def test_a_stall_that_a_commit_ends_has_no_length_if_the_cluster_was_down(page, cluster, tmp_path, flag):

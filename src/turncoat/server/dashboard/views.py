@@ -14,7 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from turncoat.ledger.client import Ledger
-from turncoat.protocol.lead import Lead
+from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Record, decode_record
 from turncoat.protocol.statements import hash_of, is_authentic
@@ -89,6 +89,7 @@ class RunView(Struct):
     stalls: list[Stall]
     times: StepTimes
     result: Result | None  # once the job has ended
+    is_final: bool  # its ending is logged too, which comes later
 
 
 class Proof(Struct):
@@ -224,6 +225,7 @@ class Watch:
             Convicted(worker=worker, step=step + 1, reason=each.reason)
             for worker, each in convictions_in(events, step + 1).items()
         ]
+        state = next((event.state for event in reversed(events) if event.state), "starting")
         return RunView(
             step=step,
             workers=spec.workers,
@@ -243,6 +245,7 @@ class Watch:
             stalls=[replace(stall, causes=list(map(cause_of, stall.causes))) for stall in stalls],
             times=step_times(events),
             result=_result(run, summary) if summary else None,
+            is_final=bool(summary) and (state == "stopped" or Status(state).ended),
         )
 
 

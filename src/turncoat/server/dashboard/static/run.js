@@ -239,7 +239,7 @@ export function runPage(id, me) {
       const marked = view.convicted.map((each) => ({ ...each, isCommitted: each.step <= view.step }));
       convictions.show({ convicted: marked, isVoid: view.void });
       settings.show(view.settings);
-      complete = hasEnded(job) && view.step === job.step && view.result != null;
+      complete = hasEnded(job) && view.step === job.step && view.is_final;
     } catch (error) {
       if (error.status !== NOT_STARTED) throw error;
     } finally {
