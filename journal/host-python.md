@@ -53,7 +53,7 @@ What counts is how often a thread wakes, and how much different code it then tou
 | ... its sleeps | 183, 175 | 155, 151 |
 
 **Gathering at a hub** gained most. A step ends with two gathers that no input waits for: the lab's measurement and the balance. Through one member, they take 60 frames in the whole cluster, in place of 480.
-In one run a host then sent 74 frames for 102. Its lanes took 8.7 ms for 11.8, and delivering took 6.4 for 8.6. A host's report comes two hops later. On 16 real machines the step was 1.9% shorter with it in a first trial, which is good to 1.4%.
+In one run a host then sent 74 frames for 102. Its lanes took 8.7 ms for 11.8, and delivering took 6.4 for 8.6. A host's report comes two hops later. On 16 real machines it gained [too little to keep](sixteen-machines.md#each-change-by-itself).
 
 ## What failed, and wrong guesses
 

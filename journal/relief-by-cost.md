@@ -21,7 +21,7 @@ A leader's `phases.jsonl` has each machine's `accounts` under `vitals`: the shar
 | Option | Verdict |
 | --- | --- |
 | No relief | One machine that lost 47% was last in two thirds of the rounds, and the others waited 30 to 50% of the time for it |
-| The quick variant (the commit "Relieve fewer slow processors, by three small changes"): no least toll, and at most an eighth out for processors | Timed on real machines, and taken out again |
+| The quick variant (the commit "Relieve fewer slow processors, by three small changes"): no least toll, and at most an eighth out for processors | [Timed on real machines](sixteen-machines.md#relief), and taken out again |
 | Charge only the last sender, since the last but one | Not built. Two robbed machines hide each other |
 | **Stragglers share the wait, capped by gauges, and links are timed by their frames** | Chosen |
 
@@ -79,6 +79,20 @@ New messages give every seed of the simulator other times. Five tests then faile
 | Seed 6000161, starved | One piece of work takes 5 to 16 s on a machine that is 11 times as slow. The old code broke Live in 22 of 30 such draws | Live allows the time that slowness adds to that piece, if it is over 5 s. It also showed that waits in checks, and reports without a frame, were not charged |
 | The limits on a return | They were each case's own draw. The mean of 120 cases was 3.30 s before, and is 3.31 | The same limits, and one on the mean. For a power loss alone they are paired in order of size |
 | A store that stops moving | It is sealed again after 10 s, so Live's 10 s held only between two of its looks | The gap is asserted, under 10.25 s |
+
+## Under faults
+
+A model tester who wrote none of it ran [the check of a pool](../checks/promises/README.md#a-whole-pool) once on 6479fcf0, with seed 72 and 400 steps of the main job, on 18 cores in place of 28.
+That was 20 faults, 40 jobs, 32,715 announcements and 760,614 adoptions. Nothing was lost or wrong, and **three rules were broken**:
+
+| Rule | Breaches |
+| --- | --- |
+| Live | 7 of 44 cases. The main job stalled for 17 s, when a machine died before an emptied one was back. Four returns took 14 to 120 s, 96 workers were left out for over 10 s, and one gap was 0.1 s too long |
+| No sound machine is named slow | 12 of 5,392 answers, of one that shared its cores |
+| No committing job is called stalled | 1 of 32,474 |
+
+The cores were about 90% busy around several of them. They resemble known issues, but none was traced, and 0.8.0 was not run beside it. The tester's 19 trials of slow machines found
+[a stalling disk](bugs/stalling-disk-keeps-its-workers.md) and [attackers who compute](bugs/computing-attackers-blame-a-machine.md). A throttled leader was once named for its disk, and left out 2.3% of the inputs, against 0.3% on 0.8.0.
 
 ## Not tried
 

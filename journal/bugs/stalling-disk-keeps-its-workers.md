@@ -5,5 +5,6 @@
 - **Cause:** its workers waited for their logs, and the steps went on without them. So nobody waited, and only a report whose last seal and last sync were both slow was charged.
   One quick sync also began the count of slow ones anew.
 - **Fix:** a quick sync takes half of one off that count. A disk that is found slow loses its workers if any seal since its last report lacked half of their inputs.
+- **Afterwards** the tester's three trials left out 2.4, 0.5 and 0.4%, and 0.8.0 beside them 2.7, 1.9 and 2.8%.
 - **Cost:** a disk that has recovered may stay named for up to 3 s longer.
 - **Test:** `test_a_disk_that_stalls_in_spells_loses_its_workers_if_steps_lack_them` in tests/protocol/test_blame.py.
