@@ -5,6 +5,7 @@ import math
 import pytest
 
 from tests.protocol.judging import Judging
+from turncoat.protocol.timing import Timing
 
 
 def seals(judging, *times_s):
@@ -22,6 +23,18 @@ def test_a_disk_that_stalls_in_spells_loses_its_workers_if_steps_lack_them(syncs
         sync_s = syncs_s[report % len(syncs_s)]
         judging.report(lambda machine, sync_s=sync_s: {"sync_s": sync_s} if machine == 3 else {})
     assert [(slow.machine, slow.part, slow.taken) for slow in judging.relief.slow] == [(3, "disk", taken)]
+
+
+@pytest.mark.parametrize("every", [3, 1000])
+@pytest.mark.parametrize("scale", [1.0, 7.5])
+def test_a_disk_that_hung_is_back_after_its_probation_though_a_sync_is_slow_now_and_then(every, scale):
+    judging = Judging(4, Timing(scale))
+    while not judging.relief.relieved():
+        judging.report(lambda machine: {"sync_s": 20.0} if machine == 3 else {})
+    for report in range(1, round(Timing.probation_s / Timing.vitals_s) + 3):
+        sync_s = 0.001 if report % every else 0.06
+        judging.report(lambda machine, sync_s=sync_s: {"sync_s": sync_s} if machine == 3 else {})
+    assert not judging.relief.slow
 
 
 def test_silent_workers_on_a_sound_disk_get_nobody_named():

@@ -64,6 +64,7 @@ class _Chart:
     causes: deque[Cause | None] = field(default_factory=lambda: deque([None] * FRESH_REPORTS, FRESH_REPORTS))
     was_left_out: bool = False  # half of them, at any seal since its last report
     bad_syncs: float = 0  # reports, less those without at the `CALM_RATE`
+    has_bad_sync: bool = False  # the latest
     slow: Slow | None = None
     changed_at: float = -math.inf  # when it was last named or let off, or its named link lost packets
     times: int = 0  # that it has been named without a long rest between, with failed tries twice
@@ -271,7 +272,7 @@ class Relief:
         is_hung = vitals.sync_s > HUNG_SYNC_S * self._timing.scale + self.grace_s
         counts = is_hung or chart.slow or not (is_excused or self.grace_s or len(self._charts) == 2)
         cause = self._causes.disk(machine, vitals, step_s) if counts else None
-        enough = (FRESH_REPORTS - 1) * self._timing.scale
+        enough, chart.has_bad_sync = (FRESH_REPORTS - 1) * self._timing.scale, cause is not None
         chart.bad_syncs = min(enough, chart.bad_syncs + 1) if cause else max(0, chart.bad_syncs - CALM_RATE)
         if cause and chart.bad_syncs >= enough:
             self._name(machine, cause, "workers" if is_hung or was_left_out else "nothing", now)
@@ -299,7 +300,7 @@ class Relief:
     def _may_return(self, machine: int, now: float, share: float = 1.0) -> bool:
         chart, timing = self._charts[machine], self._timing
         probation_s = min(timing.probation_s * 2 ** (chart.times - 1), timing.most_probation_s)
-        if not chart.slow or now - chart.changed_at < share * probation_s or chart.bad_syncs:
+        if not chart.slow or now - chart.changed_at < share * probation_s or chart.has_bad_sync:
             return False
         is_narrow = chart.slow.part == "link" and self._causes.is_narrow(machine, self._leader)
         return not (is_narrow or machine in self.out_of_touch or (chart.is_out and chart.loss >= LEAST_LOSS))
@@ -307,7 +308,8 @@ class Relief:
     def _let_off(self, machines: Iterable[int], now: float) -> None:
         """These, and all who are nearly due, since one change costs less than two."""
         for machine in [*machines, *(m for m in self._charts if self._may_return(m, now, EARLY_SHARE))]:
-            self._charts[machine].slow, self._charts[machine].changed_at = None, now
+            chart = self._charts[machine]
+            chart.slow, chart.changed_at, chart.bad_syncs = None, now, 0
         self._publish()
 
     def _publish(self) -> None:

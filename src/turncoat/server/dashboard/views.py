@@ -14,7 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from turncoat.ledger.client import Ledger
-from turncoat.protocol.lead import Lead, Status
+from turncoat.protocol.lead import Lead, State, Status
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Record, decode_record
 from turncoat.protocol.statements import hash_of, is_authentic
@@ -225,7 +225,7 @@ class Watch:
             Convicted(worker=worker, step=step + 1, reason=each.reason)
             for worker, each in convictions_in(events, step + 1).items()
         ]
-        state = next((event.state for event in reversed(events) if event.state), "starting")
+        state: State = next((event.state for event in reversed(events) if event.state), "starting")
         return RunView(
             step=step,
             workers=spec.workers,
