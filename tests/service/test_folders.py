@@ -14,6 +14,7 @@ from turncoat import Client, Run
 from turncoat.ledger.cluster import write_local_cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.queue.errors import NotNow
+from turncoat.queue.files.own_folders import is_of_a_job
 from turncoat.server.node import refuse_others_files
 
 
@@ -48,6 +49,13 @@ def test_a_namesake_of_its_marks_does_not_make_a_folder_a_nodes(tmp_path, namesa
     own_file(tmp_path / "srv/etcd/backup.db")
     with pytest.raises(ClusterError, match="no node made"):
         refuse_others_files(tmp_path / "srv")
+
+
+def test_a_folder_that_has_only_just_been_made_is_nobodys_yet(tmp_path):
+    (folder := tmp_path / "7-0123abcd").mkdir()
+    assert not is_of_a_job(folder, empty_for_s=3600)
+    os.utime(folder, (0, 0))
+    assert is_of_a_job(folder, empty_for_s=3600)
 
 
 @pytest.mark.cluster

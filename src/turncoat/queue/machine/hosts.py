@@ -88,7 +88,8 @@ class Hosts:
                 self._tend(job)
         runs = set(self._ids)
         with suppress(OSError):  # hosts must end on a dead disk too
-            runs.update(folder.name for folder in self._machine.folder.glob("runs/*") if is_of_a_job(folder))
+            folders = self._machine.folder.glob("runs/*")
+            runs.update(folder.name for folder in folders if is_of_a_job(folder, LEAVE_S))
         for run in runs - set(jobs):
             ended_at = self._ended_at.setdefault(run, time.monotonic())
             ended = self._table.jobs.get(self._ids.get(run, ""))
